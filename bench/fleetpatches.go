@@ -14,6 +14,7 @@ import (
 	"granary/bench/checkpoint"
 	"granary/internal/client/hubcall"
 	"granary/internal/format/patch"
+	"granary/internal/format/pullpatch"
 	"granary/internal/format/recipe"
 	"granary/test/cluster"
 )
@@ -94,7 +95,8 @@ func (c *patchesCmd) ask(ctx context.Context, callers []*hubcall.Client, file *c
 	for i := range c.Users * c.AtOnce {
 		g.Go(func() error {
 			for {
-				_, err := callers[i%len(callers)].Patch(ctx, sum, patch.Request{{Offset: somewhere(), Len: int(length), Kind: patch.BFloat16, Base: sum, BaseOffset: somewhere()}})
+				_, err := callers[i%len(callers)].Pieces(ctx, pullpatch.List{{File: sum,
+					Request: patch.Request{{Offset: somewhere(), Len: int(length), Kind: patch.BFloat16, Base: sum, BaseOffset: somewhere()}}}})
 				if ctx.Err() != nil {
 					return nil
 				} else if err != nil {

@@ -17,6 +17,7 @@ import (
 	"granary/internal/clock"
 	"granary/internal/format/peering"
 	"granary/internal/format/progress"
+	"granary/internal/format/pullpatch"
 	"granary/internal/gateway/rollout"
 	"granary/test/cluster"
 )
@@ -162,7 +163,7 @@ func (t *throng) start(ctx context.Context) {
 func (t *throng) watch(ctx context.Context, hub *hubcall.Client, group []*mockFollower) {
 	_ = clock.Sleep(ctx, rand.N(t.Pause))
 	for known := (progress.Head{}); ctx.Err() == nil; {
-		head, _, err := hub.NextHead(ctx, "prod", known, true)
+		head, _, err := hub.NextHead(ctx, "prod", known, &pullpatch.Wish{})
 		if t.succeeded(ctx, err) && head != known {
 			known = head
 			t.lastBegan.Store(time.Now().UnixNano())

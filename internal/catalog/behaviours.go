@@ -297,3 +297,6 @@ const (
 	// ExceptionsIgnoreCase also excepts a regular file from a rule for large files that matches it only where git ignores case.
 	ExceptionsIgnoreCase = V7
 )
+
+// PiecesAreRecords lets a pull ask for a whole bundle's patch at once, and for lists of small pieces: see package pullpatch.
+const PiecesAreRecords = V8

@@ -64,7 +64,7 @@ func TestAFollowerInMemoryPatchesASpareAndNeverTheLiveFile(t *testing.T) {
 	must(t, server.cmd.Process.Signal(syscall.SIGSTOP)) // or it might look before the time is back
 	flipByte(t, live, mib)
 	must(t, server.cmd.Process.Signal(syscall.SIGCONT))
-	must(t, os.WriteFile(filepath.Join(disk, "filler"), make([]byte, 13*mib), 0o600))
+	must(t, os.WriteFile(filepath.Join(disk, "filler"), make([]byte, 16*mib-160<<10), 0o600))
 	awaitSpares(0)
 	must(t, os.Remove(filepath.Join(disk, "filler")))
 	awaitSpares(1)

@@ -64,10 +64,11 @@ type Client struct {
 	// Warn, if set, is told when a mirror answers with a commit that may be out of date. It is not told the same twice in a row.
 	Warn func(message string)
 
-	sent, received atomic.Int64
-	passes         passes
-	lastWarning    atomic.Value
-	underWay       sync.Map // its keys are the *headway of each request
+	sent, received     atomic.Int64
+	atOnce, mostAtOnce atomic.Int64 // of requests
+	passes             passes
+	lastWarning        atomic.Value
+	underWay           sync.Map // its keys are the *headway of each request
 }
 
 // About returns a client of the same hub for another repository.

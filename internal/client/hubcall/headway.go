@@ -16,7 +16,13 @@ func (c *Client) track() (h *headway, end func()) {
 	h = &headway{}
 	h.at.Store(new(time.Now()))
 	c.underWay.Store(h, nil)
-	return h, func() { c.underWay.Delete(h) }
+	if n := c.atOnce.Add(1); n > c.mostAtOnce.Load() {
+		c.mostAtOnce.Store(n)
+	}
+	return h, func() {
+		c.atOnce.Add(-1)
+		c.underWay.Delete(h)
+	}
 }
 
 // reach records that a try has received so many bytes in all.

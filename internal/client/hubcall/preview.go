@@ -9,7 +9,6 @@ import (
 
 	"granary/internal/client/hubapi"
 	"granary/internal/format/pullpatch"
-	"granary/internal/format/recipe"
 )
 
 // Preview may still be on its way.
@@ -20,9 +19,8 @@ type Preview struct {
 
 // Previewed is what a Preview says of a commit. The zero value says nothing.
 type Previewed struct {
-	Files   []hubapi.File            // as FilesWithSHA256 gives them
-	Recipes map[string]recipe.Recipe // by SHA-256
-	Plans   pullpatch.Unasked
+	Files []hubapi.File // as FilesWithSHA256 gives them
+	Plans pullpatch.Unasked
 }
 
 // Open waits for a preview, which may be nil. It returns nothing of one that is missing or malformed.
@@ -44,22 +42,17 @@ func (c *Client) Open(ctx context.Context, p *Preview) (none Previewed) {
 	if err != nil || lacksSHA256(files) {
 		return none
 	}
-	out := Previewed{Files: files, Recipes: map[string]recipe.Recipe{}, Plans: pullpatch.Unasked{Plans: map[string]pullpatch.Plan{}}}
-	sizeOf, sizes := map[string]int64{}, make([]int64, len(sent.Files))
+	sizeOf, sizes, index := map[string]int64{}, make([]int64, len(sent.Files)), map[string]int{}
 	for _, f := range files {
 		sizeOf[f.SHA256] = f.Size
 	}
 	for i, sum := range sent.Files {
-		sizes[i] = sizeOf[sum]
-		if out.Recipes[sum], sent.Recipes, err = recipe.Parse(sent.Recipes); err != nil {
-			return none
-		}
+		sizes[i], index[sum] = sizeOf[sum], i
 	}
-	c.passes.keep(sent.Passes)
-	answer, _ := pullpatch.ParseAnswer(sent.Plans, sizes) // A failure gives no plans.
-	out.Plans.Signers = answer.Signers
-	for i, plan := range answer.Plans {
-		out.Plans.Plans[sent.Files[i]] = plan
+	answer, err := pullpatch.ParseAnswer(sent.Plans, sizes)
+	if err != nil {
+		return Previewed{Files: files}
 	}
-	return out
+	c.passes.keep(answer.Passes)
+	return Previewed{files, pullpatch.Unasked{Answer: answer, Index: index}}
 }

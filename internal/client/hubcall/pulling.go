@@ -3,6 +3,7 @@ package hubcall
 // This file has the routes that Granary adds to the Hub API for `granary pull`.
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"crypto/sha256"
@@ -18,7 +19,6 @@ import (
 	"time"
 
 	"granary/internal/client/hubapi"
-	"granary/internal/format/patch"
 	"granary/internal/format/peering"
 	"granary/internal/format/progress"
 	"granary/internal/format/pullpatch"
@@ -160,24 +160,41 @@ func (c *Client) Fingerprints(ctx context.Context, s Span) (prints []recipe.Fing
 	return prints, err
 }
 
-// Plans returns the hub's plans for patching the wanted files, which have these sizes. Like Patch it gives up soon, since a
-// pull can fetch the plain bytes instead.
-func (c *Client) Plans(ctx context.Context, ask pullpatch.Ask, sizes []int64) (pullpatch.Answer, error) {
+// Plans returns the hub's plans for patching the wanted files, which have these sizes, in at most so many steps. Like Pieces it
+// gives up soon, since a pull can fetch the plain bytes instead.
+func (c *Client) Plans(ctx context.Context, ask pullpatch.Ask, sizes []int64, steps int) (pullpatch.Answer, error) {
 	var sums []string
 	for _, f := range slices.Concat(ask.Held, ask.Wanted) {
 		sums = append(sums, f.SHA256)
 	}
 	var wire []byte
-	if err := c.send(ctx, Brief, jsonRequest(http.MethodPost, c.PullPath("/plans?"+c.passes.query(sums...)), ask), readUpTo(maxAnswer, &wire)); err != nil {
+	path := c.PullPath(fmt.Sprint("/plans?", pullpatch.StepsParameter, "=", steps, c.passes.query(sums...)))
+	if err := c.send(ctx, Brief, jsonRequest(http.MethodPost, path, ask), readUpTo(maxAnswer, &wire)); err != nil {
 		return pullpatch.Answer{}, err
 	}
-	return pullpatch.ParseAnswer(wire, sizes)
+	answer, err := pullpatch.ParseAnswer(wire, sizes)
+	c.passes.keep(answer.Passes)
+	return answer, err
 }
 
-// Patch returns a piece of a patch for the file with this SHA-256, in its wire form.
-func (c *Client) Patch(ctx context.Context, file string, req patch.Request) (wire []byte, _ error) {
-	path := c.PullPath("/patch/1/" + file + "?" + req.Query() + c.passes.query(append(req.Bases(), file)...))
-	err := c.Call(ctx, Brief, path, nil, readUpTo(int64(pullpatch.MaxWireLen(req.Len())), &wire))
+// Pieces returns pieces of patches, in their wire form. There may be several only if the hub has said that it takes lists.
+func (c *Client) Pieces(ctx context.Context, list pullpatch.List) (wire []byte, _ error) {
+	var names []string
+	for _, piece := range list {
+		names = append(names, piece.String())
+	}
+	passes := c.passes.query(list.Files()...)
+	r := request{method: http.MethodGet, path: c.PullPath("/patch/1/" + names[0] + passes)}
+	if len(list) > 1 {
+		r = jsonRequest(http.MethodPost, c.PullPath("/patch/list?"+passes), names)
+	}
+	err := c.send(ctx, Brief, r, func(resp *http.Response) error {
+		most := int64(list.MaxWireLen())
+		body := bytes.NewBuffer(make([]byte, 0, min(max(resp.ContentLength, 0), most)+bytes.MinRead))
+		_, err := body.ReadFrom(io.LimitReader(resp.Body, most))
+		wire = body.Bytes()
+		return err
+	})
 	return wire, err
 }
 

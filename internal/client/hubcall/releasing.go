@@ -17,6 +17,7 @@ import (
 	"granary/internal/client/hubapi"
 	"granary/internal/format/gitobj"
 	"granary/internal/format/progress"
+	"granary/internal/format/pullpatch"
 	"granary/internal/format/refname"
 )
 
@@ -46,9 +47,12 @@ func (c *Client) Head(ctx context.Context, revision string) (head progress.Head,
 // NextHead is like Head, but the hub answers only once the head differs from the known one, or after progress.Hold. A hub that
 // is too old for that answers at once. It is tried only once, and gives up soon on a gateway that has frozen.
 //
-// If wantsPreview is set, the hub may go on to send a preview of the head's commit, which NextHead does not wait for.
-func (c *Client) NextHead(ctx context.Context, revision string, known progress.Head, wantsPreview bool) (head progress.Head, _ *Preview, _ error) {
-	r := request{method: http.MethodGet, path: fmt.Sprint(c.headPath(revision), "?known=", known.Digest(), "&preview=", wantsPreview)}
+// If wish is set, the hub may go on to send a preview of the head's commit, which NextHead does not wait for.
+func (c *Client) NextHead(ctx context.Context, revision string, known progress.Head, wish *pullpatch.Wish) (head progress.Head, _ *Preview, _ error) {
+	r := request{method: http.MethodGet, path: fmt.Sprint(c.headPath(revision), "?known=", known.Digest())}
+	if wish != nil {
+		r.path += "&" + wish.Query()
+	}
 	preview, heard := &Preview{arrived: make(chan struct{})}, make(chan error, 2)
 	go func() {
 		defer close(preview.arrived)

@@ -8,6 +8,7 @@ import (
 	"granary/internal/client/hubapi"
 	"granary/internal/client/pull/assemble"
 	"granary/internal/client/pull/folder"
+	"granary/internal/client/pull/patching"
 	"granary/internal/format/recipe"
 )
 
@@ -17,7 +18,7 @@ const maxLocalFilesAsked = 4096
 // offerBases tells the set which local files it can copy bytes from. That needs each file's recipe, which an earlier
 // pull may have saved, and which the hub is otherwise asked for. If the hub does not know a file that is probably an
 // earlier version, the file is cut into chunks here.
-func (try *pullTry) offerBases(ctx context.Context, set *assemble.Set) error {
+func (try *pullTry) offerBases(ctx context.Context, set *assemble.Set, plans *patching.Plans) error {
 	if len(set.Wanted()) == 0 {
 		return nil
 	}
@@ -29,7 +30,7 @@ func (try *pullTry) offerBases(ctx context.Context, set *assemble.Set) error {
 			// chunks into other bundles. So the hub is asked again about a file of this repository that seems to share
 			// nothing with the new ones, unless patches are on their way.
 			r, known = savedRecipe(b)
-			if b.Near && len(r.Bundles) > 0 && !set.Needs(r) && len(ask) < maxLocalFilesAsked && !try.plans.CoverAll() {
+			if b.Near && len(r.Bundles) > 0 && !set.Needs(r) && len(ask) < maxLocalFilesAsked && !plans.CoverAll() {
 				known = false
 			}
 		}
@@ -130,7 +131,7 @@ func worthChunking(bases []folder.Base, lacking int64) (chosen []folder.Base) {
 // saveRecipes stores the recipes of the pulled files, so that the next pull can copy from them without asking the hub.
 func (try *pullTry) saveRecipes() {
 	for _, t := range try.targets {
-		if r, ok := try.recipes[t.ETag()]; ok && t.Size >= folder.MinBaseSize {
+		if r, ok := try.recipes[t.SHA256]; ok && t.Size >= folder.MinBaseSize {
 			try.folder.SaveRecipe(t.ETag(), r.Marshal())
 		}
 	}

@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"granary/internal/client/pull/folder"
-	"granary/internal/client/pull/parts"
 	"granary/internal/format/progress"
 )
 
@@ -18,7 +17,7 @@ type checkedRevision struct {
 	folder.Revision
 	head   progress.Head // that named it
 	repoID string        // as in standing
-	parts  parts.Set     // of its large files, which can be served to peers
+	parts  *servedParts
 }
 
 // These three also work on nil, which is no revision.

@@ -5,10 +5,14 @@ package pull
 import (
 	"context"
 	"path/filepath"
+	"sync"
 	"time"
 
+	"granary/internal/client/hubapi"
+	"granary/internal/client/hubcall"
 	"granary/internal/client/pull/assemble"
 	"granary/internal/client/pull/folder"
+	"granary/internal/client/pull/parts"
 	"granary/internal/client/pull/spare"
 	"granary/internal/clock"
 	"granary/internal/format/patch"
@@ -24,9 +28,13 @@ func (f *follower) startChores(ctx context.Context) {
 	if f.endChores != nil {
 		return
 	}
-	reload := f.reload
+	reload, held := f.reload, []*checkedRevision{f.live, f.prepared}
 	f.spares.RoomIn = linux.RoomInMemory
 	f.endChores = inBackground(ctx, func(ctx context.Context) {
+		var beside sync.WaitGroup
+		defer beside.Wait()
+		beside.Go(func() { f.readyParts(ctx, held) })
+		beside.Go(func() { f.keepWarm(ctx) })
 		for pause := choresAfter; clock.Sleep(ctx, pause) == nil; pause = checkEvery {
 			f.clearRetired(ctx)
 			f.spools.CloseIdle()
@@ -35,6 +43,42 @@ func (f *follower) startChores(ctx context.Context) {
 			}
 		}
 	})
+}
+
+// readyParts fetches the recipes that the pulls of these revisions did not need, and that serving their files to peers does.
+func (f *follower) readyParts(ctx context.Context, held []*checkedRevision) {
+	pause := clock.Doubling(checkEvery, 5*time.Minute)
+	for _, c := range held {
+		for failures := 0; f.Hold != nil && c != nil && c.parts.set.Load() == nil; failures++ {
+			if clock.Sleep(ctx, choresAfter) != nil {
+				return
+			}
+			if set, err := c.parts.load(ctx); err == nil {
+				c.parts.set.Store(set)
+			} else if !hubapi.Transient(err) || clock.Sleep(ctx, pause(failures+1)) != nil {
+				break
+			}
+			select {
+			case f.canServe <- struct{}{}:
+			default:
+			}
+		}
+	}
+}
+
+// expectSteps notes how many connections the pull that has just ended has used, if it was a step that another is likely to follow.
+func (p *Puller) expectSteps(wasStep bool) {
+	p.warm.connections, p.warm.until = min(p.Hub.TakeMostAtOnce(), parts.MostPatchesAtOnce), time.Time{}
+	if wasStep {
+		p.warm.until = time.Now().Add(spare.Life)
+	}
+}
+
+// keepWarm keeps those connections open. Each would cost the next step two round trips, and the hub a handshake.
+func (p *Puller) keepWarm(ctx context.Context) {
+	for clock.Sleep(ctx, hubcall.WarmEvery) == nil && time.Now().Before(p.warm.until) {
+		p.Hub.Warm(ctx, p.warm.connections)
+	}
 }
 
 func (f *follower) stopChores() {

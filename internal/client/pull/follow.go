@@ -42,7 +42,8 @@ type follower struct {
 
 	pullRetry, prepareRetry retry
 	lastComplaint           string
-	endChores               func() // nil unless they are running
+	endChores               func()        // nil unless they are running
+	canServe                chan struct{} // is sent to when a chore has made parts ready for peers
 }
 
 // Follow pulls the revision, and again whenever it moves or a pulled file is deleted or changed. It calls pulled after each
@@ -70,7 +71,7 @@ func (p *Puller) follow(ctx context.Context, pulled func(Result) error) error {
 	if err != nil {
 		return err
 	}
-	f := &follower{Puller: p, watch: p.startWatch(ctx, first), pulled: pulled}
+	f := &follower{Puller: p, watch: p.startWatch(ctx, first), pulled: pulled, canServe: make(chan struct{}, 1)}
 	defer f.finishChores(ctx)
 	defer f.watch.stop()
 	defer func() { f.reload.stop() }()
@@ -84,6 +85,7 @@ func (p *Puller) follow(ctx context.Context, pulled func(Result) error) error {
 		select {
 		case <-ctx.Done():
 		case <-news.outdated:
+		case <-f.canServe:
 		case <-time.After(checkEvery):
 		case <-f.reload.ended():
 			f.reloadErr, f.reload, f.reportIsOld = f.reload.err, nil, true
@@ -100,8 +102,8 @@ func (p *Puller) follow(ctx context.Context, pulled func(Result) error) error {
 func (f *follower) hold() {
 	var sets []parts.Set
 	for _, held := range []*checkedRevision{f.live, f.prepared} {
-		if held != nil {
-			sets = append(sets, held.parts)
+		if held != nil && held.parts.set.Load() != nil {
+			sets = append(sets, held.parts.set.Load())
 		}
 	}
 	if f.Hold != nil {

@@ -58,9 +58,13 @@ type Puller struct {
 	hashed                 assemble.Hashed
 	spares                 spare.Stock
 	spools                 patching.Spools
-	seat                   *folder.Seat                    // nil unless Reload is set
-	loaded                 atomic.Value                    // see lastLoaded
-	followed               atomic.Pointer[folder.Revision] // what Follow last switched to
+	warm                   struct {
+		connections int
+		until       time.Time
+	} // see expectSteps
+	seat     *folder.Seat                    // nil unless Reload is set
+	loaded   atomic.Value                    // see lastLoaded
+	followed atomic.Pointer[folder.Revision] // what Follow last switched to
 }
 
 // Progress counts the bytes of the files that are being pulled.

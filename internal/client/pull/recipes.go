@@ -1,6 +1,6 @@
 package pull
 
-// This file gets recipes: from a preview, from peers, or from the hub.
+// This file gets recipes: from peers, or from the hub.
 
 import (
 	"bytes"
@@ -13,10 +13,10 @@ import (
 
 	"granary/internal/client/hubapi"
 	"granary/internal/client/hubcall"
+	"granary/internal/client/pull/assemble"
 	"granary/internal/client/pull/folder"
 	"granary/internal/client/pull/parts"
 	"granary/internal/format/peering"
-	"granary/internal/format/pullpatch"
 	"granary/internal/format/recipe"
 	"granary/internal/parallel"
 )
@@ -33,31 +33,12 @@ func (p *Puller) sharesRecipes(files int, size int64) bool {
 	return p.SharesRecipes != nil && p.SharesRecipes() && perFile*int64(files)+perPart*size/recipe.PartLen >= leastShared
 }
 
-// wantsPreview reports whether most of a preview would serve the next pull, if that is like the last.
-func (p *Puller) wantsPreview() bool {
-	sizeOf := func(files []hubapi.File) (n int64) {
-		for _, f := range files {
-			n += f.Size
-		}
-		return n
-	}
-	last := p.followed.Load()
-	return last != nil && len(last.All) <= pullpatch.MostPreviewed && 2*sizeOf(last.Chosen) >= sizeOf(last.All) &&
-		!p.sharesRecipes(len(last.Chosen), sizeOf(last.Chosen))
-}
-
 // ownRecipes returns a recipe for each of these files of the commit.
-func (try *pullTry) ownRecipes(ctx context.Context, files []folder.Base) ([]recipe.Recipe, error) {
-	var previewed []recipe.Recipe
+func (try *pullTry) ownRecipes(ctx context.Context, targets []*assemble.File) ([]recipe.Recipe, error) {
+	var files []folder.Base
 	var size int64
-	for _, f := range files {
-		if r, ok := try.lookups.preview().Recipes[f.ETag]; ok {
-			previewed = append(previewed, r)
-		}
-		size += f.Size
-	}
-	if len(previewed) == len(files) {
-		return previewed, nil
+	for _, f := range targets {
+		files, size = append(files, folder.Base{ETag: f.SHA256, Size: f.Size}), size+f.Size
 	}
 	if try.sharesRecipes(len(files), size) {
 		if recipes, err := try.recipesFromPeers(ctx, files); !errors.Is(err, recipe.ErrMalformed) && !errors.Is(err, parts.ErrWrong) {
@@ -111,7 +92,7 @@ func (try *pullTry) recipesFromPeers(ctx context.Context, files []folder.Base) (
 		return nil, err
 	}
 	received, err := try.Fetcher(try.rev.Commit).Fetch(ctx, set)
-	try.peers += received.Peers
+	try.peers.Add(received.Peers)
 	for i := 0; i < len(batches) && err == nil; i++ {
 		var more []recipe.Recipe
 		more, err = recipe.ParseAll(*set.answers[i].Load(), len(batches[i].Files))

@@ -2,6 +2,7 @@ package pull
 
 import (
 	"context"
+	"sync"
 	"time"
 
 	"granary/internal/client/pull/parts"
@@ -21,10 +22,13 @@ type Seconds struct {
 type timeline struct {
 	Seconds
 	start time.Time
+	mu    sync.Mutex
 }
 
 // reach notes the time in one of the timeline's fields.
 func (t *timeline) reach(stage *float64) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
 	*stage = float64(time.Since(t.start).Milliseconds()) / 1000
 }
 
@@ -35,6 +39,8 @@ type timedFetcher struct {
 }
 
 func (f timedFetcher) Fetch(ctx context.Context, s parts.Set) (parts.Received, error) {
-	defer f.times.reach(&f.times.Fetched)
+	if len(s.Wanted()) > 0 {
+		defer f.times.reach(&f.times.Fetched)
+	}
 	return f.Fetcher.Fetch(ctx, s)
 }

@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"path/filepath"
 	"runtime"
 	"slices"
 	"sync"
@@ -18,8 +17,6 @@ import (
 	"granary/internal/client/hubapi"
 	"granary/internal/client/pull/assemble"
 	"granary/internal/client/pull/folder"
-	"granary/internal/client/pull/parts"
-	"granary/internal/client/pull/patching"
 	"granary/internal/format/progress"
 	"granary/internal/format/recipe"
 	"granary/internal/parallel"
@@ -34,15 +31,15 @@ type pullTry struct {
 	rev        folder.Revision
 	targets    []folder.Target
 	files      []*assemble.File         // one for each target
-	recipes    map[string]recipe.Recipe // by ETag
+	recipes    map[string]recipe.Recipe // by SHA-256
 	chunked    []folder.Base            // the local files that were cut into chunks
 	lookups    lookups
 	checkGuess func() error // see begin
 	times      *timeline
-	plans      *patching.Plans
-	parts      parts.Set
+	parts      *servedParts
+	wasPatched bool // by the trainer's own patches
 	progress   Progress
-	peers      int64
+	peers      atomic.Int64
 	local      atomic.Int64
 }
 
@@ -82,7 +79,7 @@ func (p *Puller) tryOnce(ctx context.Context, j job, before int64, times *timeli
 	if err := try.checkGuess(); err != nil {
 		return out, nil, err
 	}
-	out = Result{Commit: try.rev.Commit, Bytes: Bytes{Peers: try.peers, Local: try.local.Load()}}
+	out = Result{Commit: try.rev.Commit, Bytes: Bytes{Peers: try.peers.Load(), Local: try.local.Load()}}
 	if lacking := folder.Shortfall(err); lacking > 0 && try.makeRoom(ctx, lacking) {
 		return out, nil, errors.Join(errMadeRoom, err)
 	} else if assemble.DiskFull(err) {
@@ -103,6 +100,7 @@ func (p *Puller) tryOnce(ctx context.Context, j job, before int64, times *timeli
 	if j.follows && !j.prepares {
 		try.orderSpares()
 		p.followed.Store(&done.Revision)
+		p.expectSteps(try.wasPatched)
 	}
 	return out, done, nil
 }
@@ -199,9 +197,10 @@ func (try *pullTry) areUndamaged(ctx context.Context) bool {
 
 // makeFiles makes sure that each target exists with the right SHA-256, either at its draft path or at its final one.
 func (try *pullTry) makeFiles(ctx context.Context) error {
-	// Each target is made in one of three ways: from the parts in its recipe, by one request if it is too small to have
-	// a recipe, or as a copy of an earlier target with the same SHA-256.
-	var inParts, tiny, duplicates []int
+	// Each target is made in one of three ways: from patches or the parts in its recipe, by one request if it is too small
+	// to have a recipe, or as a copy of an earlier target with the same SHA-256.
+	var inParts []*assemble.File
+	var tiny, duplicates []int
 	first := map[string]*assemble.File{}
 	for i, t := range try.targets {
 		f := &assemble.File{Name: t.Path, SHA256: t.SHA256, Size: t.Size, Final: t.Final, Root: t.Root, Draft: t.Draft, Hashed: &try.hashed}
@@ -215,7 +214,7 @@ func (try *pullTry) makeFiles(ctx context.Context) error {
 			tiny = append(tiny, i)
 			first[t.SHA256] = f
 		default:
-			inParts = append(inParts, i)
+			inParts = append(inParts, f)
 			first[t.SHA256] = f
 		}
 	}
@@ -225,18 +224,20 @@ func (try *pullTry) makeFiles(ctx context.Context) error {
 	if slices.ContainsFunc(tiny, func(i int) bool { return !try.targets[i].InPlace }) {
 		readSmall() // Planning can take minutes, and the pass must come before a squash.
 	}
-	set, err := try.planParts(ctx, inParts)
-	if err != nil {
-		return err
-	}
-	spare, err := try.folder.CheckRoom(try.rev, try.targets, set.Shareable())
-	if err != nil {
-		return err
-	}
-	try.times.reach(&try.times.Planned)
 	both, bothCtx := errgroup.WithContext(ctx)
-	both.Go(func() error { return try.fill(bothCtx, set, spare) })
+	hasRoom := make(chan struct{})
 	both.Go(func() error {
+		return try.makeLarge(bothCtx, inParts, func() {
+			try.times.reach(&try.times.Planned)
+			close(hasRoom)
+		})
+	})
+	both.Go(func() error {
+		select {
+		case <-hasRoom:
+		case <-bothCtx.Done():
+			return context.Cause(bothCtx)
+		}
 		return try.makeWhole(bothCtx, tiny, func(ctx context.Context, e hubapi.File) (io.ReadCloser, error) {
 			content, err := readSmall()(ctx, e)
 			return io.NopCloser(bytes.NewReader(content)), err
@@ -260,42 +261,4 @@ func (try *pullTry) makeWhole(ctx context.Context, indexes []int, source func(co
 		}
 		return err
 	})
-}
-
-// planParts fetches the recipes of the targets with these indexes. It returns the set of their parts, which knows what
-// local files can supply.
-func (try *pullTry) planParts(ctx context.Context, indexes []int) (*assemble.Set, error) {
-	files, sums := make([]*assemble.File, len(indexes)), make([]folder.Base, len(indexes))
-	for n, i := range indexes {
-		files[n] = try.files[i]
-		sums[n] = folder.Base{ETag: try.files[i].SHA256, Size: try.files[i].Size}
-	}
-	localDir, _ := filepath.Abs(try.LocalDir) // If this could fail, the pull would have ended already.
-	try.plans = patching.Ask(ctx, try.Hub, try.lookups.preview().Plans, files, try.bases, localDir)
-	recipes, err := try.ownRecipes(ctx, sums)
-	if err != nil {
-		return nil, err
-	}
-	for n, i := range indexes {
-		try.recipes[try.targets[i].ETag()] = recipes[n]
-	}
-	try.takeSpares(files)
-	set, err := assemble.New(ctx, try.Hub, files, recipes, &try.progress.Done)
-	if err != nil {
-		return nil, err
-	}
-	return set, try.offerBases(ctx, set)
-}
-
-// fill fetches and copies the set's parts. spare is how many bytes of the disk will still be free afterwards.
-func (try *pullTry) fill(ctx context.Context, set *assemble.Set, spare int64) error {
-	var fetcher parts.Fetcher = parts.HubOnly{}
-	if try.Fetcher != nil {
-		fetcher = try.Fetcher(try.rev.Commit)
-	}
-	fetcher = &patching.Fetcher{Plans: try.plans, Plain: set, Next: fetcher, Shared: try.Fetcher != nil && !try.job.filledTheDisk, Spools: &try.spools, Spare: spare, Say: try.Say}
-	received, err := set.Fill(ctx, timedFetcher{fetcher, try.times})
-	try.parts, try.peers = set, try.peers+received.Peers
-	try.local.Add(set.Local())
-	return err
 }

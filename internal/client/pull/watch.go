@@ -12,6 +12,7 @@ import (
 	"granary/internal/client/hubcall"
 	"granary/internal/clock"
 	"granary/internal/format/progress"
+	"granary/internal/format/pullpatch"
 )
 
 // pollEvery is the mean time between two requests that the hub does not hold, because it refuses them or is too old.
@@ -25,7 +26,7 @@ type news struct {
 	outdated chan struct{}    // closed when there is later news
 }
 
-// takePreview returns the preview only once, since its recipes and passes grow old. Only the follower's own goroutine may call it.
+// takePreview returns the preview only once, since its passes grow old. Only the follower's own goroutine may call it.
 func (n *news) takePreview() (preview *hubcall.Preview) {
 	preview, n.preview = n.preview, nil
 	return preview
@@ -77,8 +78,7 @@ func (w *watch) run(ctx context.Context, p *Puller) {
 		if w.latest().err != nil {
 			ask = progress.Head{} // That the revision is back is news too.
 		}
-		// A prepared commit is the likeliest to come next, and needs no preview.
-		head, preview, err := p.Hub.NextHead(ctx, p.Revision, ask, p.wantsPreview() && known.Prepared == "")
+		head, preview, err := p.Hub.NextHead(ctx, p.Revision, ask, p.wishAfter(known))
 		if err != nil && hubapi.Transient(err) {
 			failures++
 			if time.Since(answered) > hubcall.Brief {
@@ -101,6 +101,16 @@ func (w *watch) run(ctx context.Context, p *Puller) {
 			_ = clock.Sleep(ctx, pollEvery/2+rand.N(pollEvery)-time.Since(asked))
 		}
 	}
+}
+
+// wishAfter returns the wish for a preview of the head that follows this one, or nil if that would probably be of no use.
+func (p *Puller) wishAfter(known progress.Head) *pullpatch.Wish {
+	wish, last := &pullpatch.Wish{Include: p.Include, Exclude: p.Exclude}, p.followed.Load()
+	// A prepared commit is the likeliest to come next, and needs no preview.
+	if known.Prepared != "" || last == nil || len(last.All) > pullpatch.MostPreviewed || len(wish.Query()) > pullpatch.MaxWishLen {
+		return nil
+	}
+	return wish
 }
 
 func (w *watch) tell(head progress.Head, preview *hubcall.Preview, err error) {

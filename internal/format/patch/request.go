@@ -16,14 +16,18 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"granary/internal/format/recipe"
+	"granary/internal/format/xet"
 )
 
 // Limits of one Request. They keep its URL under 12 KiB.
 const (
-	MaxLen      = recipe.MaxPartLen
-	MaxPieceLen = 16 << 20 // in place of MaxLen, for a request that is answered with several blocks
-	MaxSegments = 256
-	MaxBases    = 8
+	MaxLen = recipe.MaxPartLen
+	// A request that is answered with several blocks is a piece. One that the hub must code has at most MaxPieceLen bytes,
+	// and one of the blocks that a trainer has pushed may have all of a bundle's.
+	MaxPieceLen  = 16 << 20
+	MaxRecordLen = xet.MaxBundleDecoded
+	MaxSegments  = 256
+	MaxBases     = 8
 )
 
 // ErrMalformed is wrapped by every error about input that breaks the format.
@@ -89,7 +93,7 @@ func (r Request) Fits() bool { return r.FitsPiece() && r.Len() <= MaxLen }
 
 // FitsPiece is Fits for a request that may take several blocks.
 func (r Request) FitsPiece() bool {
-	return len(r) <= MaxSegments && r.Len() <= MaxPieceLen && len(r.Bases()) <= MaxBases
+	return len(r) <= MaxSegments && r.Len() <= MaxRecordLen && len(r.Bases()) <= MaxBases
 }
 
 // Split returns the requests for the first n bytes of the data, or all if there are fewer, and for the rest.
@@ -136,14 +140,14 @@ func ParseRequest(query url.Values) (r Request, _ error) {
 		}
 		kind, base := Kind(min(n[2], uint64(numKinds))), n[4]
 		s := Segment{Offset: int64(n[0]), Len: int(n[1]), Kind: kind, Lead: int(n[3]), BaseOffset: int64(n[5])}
-		if !s.valid() || s.Len > MaxPieceLen || base >= uint64(len(bases)) {
+		if !s.valid() || s.Len > MaxRecordLen || base >= uint64(len(bases)) {
 			return nil, malformed("a segment's length, kind, lead or base is out of range")
 		}
 		s.Base = bases[base]
 		r = append(r, s)
 	}
 	if !r.FitsPiece() {
-		return nil, malformed("it can have at most %d bytes, %d segments and %d bases", MaxPieceLen, MaxSegments, MaxBases)
+		return nil, malformed("it can have at most %d bytes, %d segments and %d bases", MaxRecordLen, MaxSegments, MaxBases)
 	}
 	return r, nil
 }

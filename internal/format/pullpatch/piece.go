@@ -17,7 +17,7 @@ func MaxWireLen(n int) int { return patch.MaxWireLen(n) + n>>9 + 2*ed25519.Signa
 // Block is one of a piece's blocks.
 type Block struct {
 	Len   int    // of the data that it gives
-	Coded []byte // from patch.Encode
+	Coded []byte // from patch.Encode, or empty if the data is the same as the base
 	// Waypoints are those that the trainer has claimed for the file's SHA-256, or none. They only save the server time.
 	Waypoints []sha256lanes.Waypoint
 }

@@ -8,17 +8,22 @@ package pullpatch
 import (
 	"crypto/ed25519"
 	"crypto/sha256"
-	"errors"
 	"fmt"
 	"slices"
 
-	"granary/internal/format/fields"
 	"granary/internal/format/patch"
 	"granary/internal/format/safetensors"
 )
 
-// MaxFiles bounds each list of an Ask.
-const MaxFiles = 512
+const (
+	// MaxFiles bounds each list of an Ask.
+	MaxFiles = 512
+	// MostSteps bounds how many patches are applied to a file in turn. Each costs a server a pass over the file.
+	MostSteps = 16
+	// StepsParameter is the name, in a request for plans or a preview, of how many patches the caller will apply in turn.
+	// Without it the answer has the short form: see Answer.
+	StepsParameter = "steps"
+)
 
 // Ask asks for plans. It travels as JSON.
 type Ask struct {
@@ -46,10 +51,19 @@ func LayoutOf(tensors []safetensors.Tensor) string {
 	return fmt.Sprintf("%x", sum.Sum(nil)[:12])
 }
 
-// Answer answers an Ask.
+// Answer answers an Ask. Its short form has only the signers and the plans, which have no Earlier and no piece of more than
+// patch.MaxPieceLen bytes.
 type Answer struct {
-	Signers []ed25519.PublicKey // any of these may have signed a piece
-	Plans   []Plan              // one for each wanted file
+	Signers    []ed25519.PublicKey // any of these may have signed a piece
+	Passes     string              // as in recipe.PassesHeader
+	TakesLists bool                // every gateway answers a request for a List
+	Plans      []Plan              // one for each wanted file
+}
+
+// Step is the plan that gives the version of a file with this SHA-256.
+type Step struct {
+	SHA256 string
+	Plan
 }
 
 // Plan says how to patch one file. It is empty if no patch is worth having.
@@ -60,21 +74,38 @@ type Plan struct {
 	// its file is not what it took it for.
 	Sample    patch.Request
 	SampleSum string
+	// Earlier, if the server lacks the base, are the steps that lead to that from what it has, the oldest first. All the
+	// versions have one size. Every plan after the first compares each byte with the same byte of the version before, or with none.
+	Earlier []Step
 }
+
+// IsAsPushed reports whether the plan is the trainer's own. Only a plan that the hub has chosen has a sample.
+func (p Plan) IsAsPushed() bool { return len(p.Ends) > 0 && len(p.Sample) == 0 }
+
+// Steps returns all the steps that give the file with this SHA-256, whose plan this is.
+func (p Plan) Steps(file string) []Step { return append(slices.Clip(p.Earlier), Step{file, p}) }
 
 // Cut returns the ends of pieces of pieceLen bytes, or fewer where a piece would have too many segments or bases. If
 // blocks exist already, blockEnds has their ends in order, and pieces end there too where they can.
-func Cut(p patch.Plan, size, pieceLen int64, blockEnds ...int64) (ends []int64) {
-	for at := int64(0); at < size; {
-		n := min(pieceLen, size-at)
-		for !p.Within(at, at+n).FitsPiece() {
-			n /= 2
+func Cut(p patch.Plan, size, pieceLen int64, blockEnds ...int64) []int64 {
+	return CutEach(p, []int64{size}, pieceLen, blockEnds)
+}
+
+// CutEach is Cut for a file that is divided already, at these ends.
+func CutEach(p patch.Plan, divided []int64, pieceLen int64, blockEnds []int64) (ends []int64) {
+	var at int64
+	for _, end := range divided {
+		for at < end {
+			n := min(pieceLen, end-at)
+			for !p.Within(at, at+n).FitsPiece() {
+				n /= 2
+			}
+			if i, _ := slices.BinarySearch(blockEnds, at+n+1); at+n < end && i > 0 && blockEnds[i-1] > at {
+				n = blockEnds[i-1] - at
+			}
+			at += n
+			ends = append(ends, at)
 		}
-		if i, _ := slices.BinarySearch(blockEnds, at+n+1); at+n < size && i > 0 && blockEnds[i-1] > at {
-			n = blockEnds[i-1] - at
-		}
-		at += n
-		ends = append(ends, at)
 	}
 	return ends
 }
@@ -86,79 +117,4 @@ func (p Plan) Pieces() (pieces []patch.Request) {
 		pieces, at = append(pieces, p.Segments.Within(at, end)), end
 	}
 	return pieces
-}
-
-// AppendSigners appends the start of an answer's wire form. Each plan's follows.
-func AppendSigners(wire []byte, signers []ed25519.PublicKey) []byte {
-	return append(fields.Append(wire, len(signers)), slices.Concat(signers...)...)
-}
-
-// Marshal returns the plan's wire form.
-func (p Plan) Marshal() []byte {
-	bases := slices.Concat(patch.Request(p.Segments), p.Sample).Bases()
-	wire := fields.Append(nil, len(bases))
-	for _, text := range append(bases, p.SampleSum) {
-		wire = append(fields.Append(wire, len(text)), text...)
-	}
-	for _, segments := range [][]patch.Segment{p.Segments, p.Sample} {
-		wire = fields.Append(wire, len(segments))
-		for _, s := range segments {
-			wire = fields.Append(wire, int(s.Offset), s.Len, int(s.Kind), s.Lead, 1+slices.Index(bases, s.Base), int(s.BaseOffset))
-		}
-	}
-	wire = fields.Append(wire, len(p.Ends))
-	var at int64
-	for _, end := range p.Ends {
-		wire, at = fields.Append(wire, int(end-at-1)), end
-	}
-	return wire
-}
-
-var errMalformed = errors.New("the hub's plans for patches are malformed")
-
-// ParseAnswer reads the answer about wanted files of these sizes.
-func ParseAnswer(wire []byte, sizes []int64) (a Answer, _ error) {
-	r := &fields.Reader{Rest: wire}
-	for range r.Number(len(r.Rest) / ed25519.PublicKeySize) {
-		a.Signers = append(a.Signers, r.Take(ed25519.PublicKeySize))
-	}
-	for _, size := range sizes {
-		a.Plans = append(a.Plans, readPlan(r, int(size)))
-	}
-	if !r.Done() {
-		return Answer{}, errMalformed
-	}
-	return a, nil
-}
-
-func readPlan(r *fields.Reader, size int) (p Plan) {
-	text := func() string { return string(r.Take(r.Number(2 * sha256.Size))) }
-	bases := []string{""}
-	for range r.Number(MaxFiles) {
-		bases = append(bases, text())
-	}
-	p.SampleSum = text()
-	p.Segments = readSegments(r, size, bases)
-	p.Sample = patch.Request(readSegments(r, size, bases))
-	at := 0
-	for range r.Number(len(r.Rest)) {
-		at += 1 + r.Number(patch.MaxPieceLen-1)
-		p.Ends = append(p.Ends, int64(at))
-	}
-	if at > size || !p.Sample.Fits() {
-		r.Fail()
-	}
-	return p
-}
-
-func readSegments(r *fields.Reader, size int, bases []string) (p patch.Plan) {
-	const numbersEach = 6
-	for range r.Number(len(r.Rest) / numbersEach) {
-		p = append(p, patch.Segment{Offset: int64(r.Number(size)), Len: r.Number(size), Kind: patch.Kind(r.Number(255)), Lead: r.Number(255),
-			Base: bases[r.Number(len(bases)-1)], BaseOffset: int64(r.Number(1 << 60))})
-	}
-	if !p.Valid() {
-		r.Fail()
-	}
-	return p
 }

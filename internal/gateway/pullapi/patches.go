@@ -1,6 +1,6 @@
 package pullapi
 
-// This file has the two routes of patches. They check access, cache and sign. What they send is made in pushed.go and coding.go.
+// This file has the routes of patches. They check access, cache and sign. What they send is made in chains.go, pushed.go and coding.go.
 
 import (
 	"context"
@@ -9,8 +9,11 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"net/url"
 	"runtime"
 	"slices"
+	"strconv"
+	"strings"
 	"time"
 
 	"granary/internal/catalog"
@@ -61,6 +64,7 @@ func (s *Server) ServePatches(mux api.Router, secret *rpc.Signing, pushed *pushe
 	s.patches.signing, s.patches.pushed = secret, pushed
 	mux.Handle("POST "+Prefix+"/plans", s.route((*call).plans))
 	mux.Handle("GET "+Prefix+"/patch/1/{file}", s.route((*call).patch))
+	mux.Handle("POST "+Prefix+"/patch/list", s.route((*call).patchList))
 }
 
 // namedFile is a file that the caller has named and may read.
@@ -108,8 +112,9 @@ func (c *call) answer(ask pullpatch.Ask) error {
 		held.sizes[f.SHA256.String()] = f.Size
 		fmt.Fprintf(heldID, "%s %q %q\n", f.SHA256, f.path, f.layout)
 	}
-	bodies, err := c.planEach(wanted, fmt.Sprintf("from %x", heldID.Sum(nil)), func(ctx context.Context, f namedFile) (pullpatch.Plan, error) {
-		return c.patches.plan(ctx, c.repo.ID, f, held)
+	how := c.planning()
+	bodies, err := c.planEach(wanted, slices.Concat(wanted, held.all), how, fmt.Sprintf("from %x", heldID.Sum(nil)), func(ctx context.Context, f namedFile) (pullpatch.Plan, error) {
+		return c.plan(ctx, how, f, held)
 	})
 	if err != nil {
 		return err
@@ -117,18 +122,34 @@ func (c *call) answer(ask pullpatch.Ask) error {
 	return c.reply(bodies...)
 }
 
-// planEach returns the wire form of a pullpatch.Answer, in parts. A plan must depend on nothing but its file and how.
-func (c *call) planEach(wanted []namedFile, how string, plan func(context.Context, namedFile) (pullpatch.Plan, error)) ([][]byte, error) {
-	var signers []ed25519.PublicKey
+func (c *call) planning() planning {
+	steps, _ := strconv.Atoi(c.Request.URL.Query().Get(pullpatch.StepsParameter))
+	steps = min(max(steps, 0), pullpatch.MostSteps)
+	return planning{c.repo.ID, steps, steps > 0 && c.Cluster.Has(catalog.PiecesAreRecords)}
+}
+
+// planEach returns the wire form of a pullpatch.Answer, in parts, with passes for some files. A plan must depend on nothing but
+// its file, how and from.
+func (c *call) planEach(wanted, passed []namedFile, how planning, from string, plan func(context.Context, namedFile) (pullpatch.Plan, error)) ([][]byte, error) {
+	answer := pullpatch.Answer{TakesLists: how.records}
 	for _, seed := range c.patches.signing.Keys(signingPurpose) {
-		signers = append(signers, ed25519.NewKeyFromSeed(seed[:]).Public().(ed25519.PublicKey))
+		answer.Signers = append(answer.Signers, ed25519.NewKeyFromSeed(seed[:]).Public().(ed25519.PublicKey))
 	}
-	bodies := make([][]byte, 1+len(wanted))
-	bodies[0] = pullpatch.AppendSigners(nil, signers)
+	bodies, marshal := make([][]byte, 1+len(wanted)), pullpatch.Plan.Marshal
+	bodies[0] = pullpatch.AppendSigners(nil, answer.Signers)
+	if how.steps > 0 {
+		c.dedup.NoteUse(c.caller.ID, c.repo.ID)
+		var names []string
+		for _, f := range passed {
+			names = append(names, f.SHA256.String())
+		}
+		answer.Passes = c.passesFor(names)
+		bodies[0], marshal = answer.Start(), pullpatch.Plan.MarshalWithEarlier
+	}
 	return bodies, parallel.For(c.Request.Context(), len(wanted), 2*filesAtOnce, func(ctx context.Context, i int) (err error) {
-		bodies[1+i], err = c.patches.get(ctx, fmt.Sprintf("plan %s %q %s", wanted[i].SHA256, wanted[i].path, how), func(ctx context.Context) ([]byte, error) {
+		bodies[1+i], err = c.patches.get(ctx, fmt.Sprintf("plan %s %q %v %s", wanted[i].SHA256, wanted[i].path, how, from), func(ctx context.Context) ([]byte, error) {
 			made, err := plan(ctx, wanted[i])
-			return made.Marshal(), err
+			return marshal(made), err
 		})
 		return err
 	})
@@ -157,44 +178,99 @@ type piece struct {
 	bases   map[string]files.Located // by SHA-256
 }
 
-// patch sends a piece. It checks access to the file and to every base before it looks in the cache, so a cached piece
-// is refused as soon as one of its files is.
 func (c *call) patch() error {
-	req, err := patch.ParseRequest(c.Request.URL.Query())
-	if err != nil {
-		return api.Invalid("%v", err)
-	}
-	sum, err := api.ParseSHA256(c.Request.PathValue("file"))
+	asked, err := parsePiece(c.Request.PathValue("file"), c.Request.URL.Query())
 	if err != nil {
 		return err
 	}
-	p := piece{request: req, bases: map[string]files.Located{}}
+	blocks, signature, err := c.signedPiece(asked)
+	if err != nil {
+		return err
+	}
+	return c.reply(blocks, signature)
+}
+
+// patchList sends a pullpatch.List.
+func (c *call) patchList() error {
+	var names []string
+	if err := api.ReadJSON(c.w, c.Request, maxAskLen, &names); err != nil {
+		return err
+	}
+	var list pullpatch.List
+	for _, name := range names {
+		file, text, _ := strings.Cut(name, "?")
+		query, _ := url.ParseQuery(text) // What is malformed is left out, and then missed.
+		asked, err := parsePiece(file, query)
+		if err != nil {
+			return err
+		}
+		if list = append(list, asked); len(list) > pullpatch.MostListed || list.Len() > pullpatch.MaxListedData {
+			return api.Invalid("a list can have at most %d pieces, of %d bytes in all", pullpatch.MostListed, pullpatch.MaxListedData)
+		}
+	}
+	return memory.Repeatable(c.Request.Context(), func() error {
+		pieces := make([][]byte, len(list))
+		if err := parallel.For(c.Request.Context(), len(list), filesAtOnce, func(ctx context.Context, i int) error {
+			blocks, signature, err := c.signedPiece(list[i])
+			if err != nil {
+				return err
+			}
+			pieces[i] = slices.Concat(blocks, signature)
+			return memory.Use(ctx, 2*int64(len(pieces[i])))
+		}); err != nil {
+			return err
+		}
+		return c.reply(pullpatch.Join(pieces))
+	})
+}
+
+func parsePiece(file string, query url.Values) (pullpatch.Named, error) {
+	req, err := patch.ParseRequest(query)
+	if err != nil {
+		return pullpatch.Named{}, api.Invalid("%v", err)
+	}
+	return pullpatch.Named{File: file, Request: req}, nil
+}
+
+// signedPiece checks access to the file and to every base before it looks in the cache, so a cached piece is refused as soon as
+// one of its files is.
+func (c *call) signedPiece(asked pullpatch.Named) (blocks, signature []byte, _ error) {
+	sum, err := api.ParseSHA256(asked.File)
+	if err != nil {
+		return nil, nil, err
+	}
+	p, err := c.findFiles(sum, asked.Request)
+	if err != nil {
+		return nil, nil, err
+	}
+	blocks, err = c.patches.get(c.Request.Context(), "piece "+sum.String()+p.request.Query(), func(ctx context.Context) ([]byte, error) {
+		return c.patches.blocks(ctx, c.repo.ID, uint64(c.caller.ID.Share()), p)
+	})
+	if err != nil {
+		return nil, nil, err
+	}
+	seed := c.patches.signing.Keys(signingPurpose)[0]
+	return blocks, pullpatch.Sign(ed25519.NewKeyFromSeed(seed[:]), sum.String(), p.request, blocks), nil
+}
+
+func (c *call) findFiles(sum catalog.SHA256, req patch.Request) (p piece, err error) {
+	p = piece{request: req, bases: map[string]files.Located{}}
 	if p.target, err = c.file(c.repo.ID, sum); err != nil {
-		return err
+		return p, err
 	}
 	records := dedup.RecordMemory(p.target)
 	for _, name := range req.Bases() {
 		if p.bases[name], err = c.readable(name); err != nil {
-			return err
+			return p, err
 		}
 		records += dedup.RecordMemory(p.bases[name])
 	}
-	if err := memory.Use(c.Request.Context(), records); err != nil {
-		return err
-	}
 	for _, r := range p.ranges(req) {
 		if r.to > r.file.Size {
-			return api.Invalid("a segment lies outside the file with SHA-256 %s", r.file.SHA256)
+			return p, api.Invalid("a segment lies outside the file with SHA-256 %s", r.file.SHA256)
 		}
 	}
-	blocks, err := c.patches.get(c.Request.Context(), "piece "+sum.String()+req.Query(), func(ctx context.Context) ([]byte, error) {
-		return c.patches.blocks(ctx, c.repo.ID, uint64(c.caller.ID.Share()), p)
-	})
-	if err != nil {
-		return err
-	}
-	seed := c.patches.signing.Keys(signingPurpose)[0]
-	return c.reply(blocks, pullpatch.Sign(ed25519.NewKeyFromSeed(seed[:]), sum.String(), req, blocks))
+	return p, memory.Use(c.Request.Context(), records)
 }
 
 // readable is like findAnywhere, but fails if there is no such file.

@@ -14,17 +14,16 @@ import (
 
 	"github.com/fxamacker/cbor/v2"
 
-	"granary/internal/catalog/files"
+	"granary/internal/client/hubapi"
 	"granary/internal/clock"
+	"granary/internal/format/fnmatch"
+	"granary/internal/format/patch"
 	"granary/internal/format/pullpatch"
 	"granary/internal/format/recipe"
 	"granary/internal/gateway/api"
 	"granary/internal/gateway/memory"
 	"granary/internal/must"
 )
-
-// mostPreviewedBytes bounds the files whose recipes are in a preview. A larger pull takes so long that a round trip does not matter.
-const mostPreviewedBytes = 32 << 30
 
 // sendPreview sends nothing after a failure, and the follower then asks for each answer by itself. routes has the Hub API.
 func (s *Server) sendPreview(w http.ResponseWriter, r *http.Request, routes http.Handler, commit string) {
@@ -39,20 +38,27 @@ func (s *Server) sendPreview(w http.ResponseWriter, r *http.Request, routes http
 	})
 }
 
-// preview returns the wire form, which is empty if the commit has too many files. Followers with one token share it, until a
-// file is removed or stored anew, and for at most a minute of its passes' life.
+// preview returns the wire form, which is empty if the commit has too many files. Followers with one token and wish share it,
+// until a file is removed or stored anew, and for at most a minute of its passes' life.
 func (c *call) preview(routes http.Handler, commit string) ([]byte, error) {
 	versions, err := c.Cluster.Versions(c.Request.Context())
 	if err != nil {
 		return nil, err
 	}
-	key := fmt.Sprintln("preview", commit, api.NewAdmission(c.Request, c.caller, c.repo), versions.Data, clock.Now().Unix()/60)
+	wish, how := pullpatch.WishIn(c.Request.URL.Query()), c.planning()
+	if len(wish.Query()) > pullpatch.MaxWishLen {
+		return nil, nil
+	}
+	key := fmt.Sprintln("preview", commit, wish.Query(), how, api.NewAdmission(c.Request, c.caller, c.repo), versions.Data, clock.Now().Unix()/60)
 	return c.cached.Get(key, func() ([]byte, error) {
 		preview := pullpatch.Preview{Listing: c.wholeListing(routes, commit)}
 		if preview.Listing == nil {
 			return nil, c.Request.Context().Err()
 		}
-		err := c.fillPreview(&preview)
+		var err error
+		if how.steps > 0 {
+			err = c.addPlans(&preview, wish, how)
+		}
 		return must.Get(cbor.Marshal(preview)), err
 	})
 }
@@ -67,66 +73,56 @@ type keptAnswer struct {
 func (a *keptAnswer) Header() http.Header    { return a.header }
 func (a *keptAnswer) WriteHeader(status int) { a.status = status }
 
-// wholeListing returns what the Hub API would answer the caller, or nil unless that is one page of the commit's entries.
+// wholeListing returns the pages that the Hub API would give the caller, as one. It returns nil if they are too many.
 func (c *call) wholeListing(routes http.Handler, commit string) []byte {
-	r, answer := c.Request.Clone(c.Request.Context()), &keptAnswer{header: http.Header{}, status: http.StatusOK}
-	r.URL = &url.URL{Path: c.repo.APIPath() + "/tree/" + commit, RawQuery: fmt.Sprint("recursive=true&sha256=true&limit=", pullpatch.MostPreviewed)}
-	routes.ServeHTTP(answer, r)
-	if answer.status != http.StatusOK || answer.header.Get("Link") != "" {
-		return nil
+	entries, query := []json.RawMessage{}, url.Values{"recursive": {"true"}, "sha256": {"true"}}
+	for len(entries) < pullpatch.MostPreviewed {
+		r, answer := c.Request.Clone(c.Request.Context()), &keptAnswer{header: http.Header{}, status: http.StatusOK}
+		r.URL = &url.URL{Path: c.repo.APIPath() + "/tree/" + commit, RawQuery: query.Encode()}
+		routes.ServeHTTP(answer, r)
+		var page []json.RawMessage
+		if answer.status != http.StatusOK || json.Unmarshal(answer.Bytes(), &page) != nil {
+			return nil
+		}
+		entries = append(entries, page...)
+		link, more := hubapi.NextPage(&http.Response{Header: answer.header})
+		next, err := url.Parse(link)
+		if !more {
+			return must.Get(json.Marshal(entries))
+		} else if err != nil || len(page) == 0 {
+			return nil
+		}
+		query.Set("cursor", next.Query().Get("cursor"))
 	}
-	return answer.Bytes()
+	return nil
 }
 
-func (c *call) fillPreview(p *pullpatch.Preview) error {
-	var entries []struct {
-		Path, SHA256 string
-		Size         int64
-		LFS          struct{ OID string }
-	}
-	if err := json.Unmarshal(p.Listing, &entries); err != nil {
-		return err
-	}
-	var names []pullpatch.File
-	var size int64
-	for _, e := range entries {
-		if sum := cmp.Or(e.LFS.OID, e.SHA256); !recipe.MayLack(e.Path, e.Size) && !slices.Contains(p.Files, sum) {
-			p.Files, names, size = append(p.Files, sum), append(names, pullpatch.File{SHA256: sum, Path: e.Path}), size+e.Size
-		}
-	}
-	if len(p.Files) > recipe.MaxAsked || size > mostPreviewedBytes {
-		p.Files = nil
-		return nil
-	}
-	wanted, err := c.findAll(names, c.ownFile)
+// addPlans plans only the files that were written last, since a follower has the others. It gives passes for those too.
+func (c *call) addPlans(p *pullpatch.Preview, wish pullpatch.Wish, how planning) error {
+	listed, err := hubapi.ParseFiles(p.Listing)
 	if err != nil {
 		return err
 	}
-	var plans [][]byte
-	var errPlans error
-	planned := make(chan struct{})
-	go func() {
-		defer close(planned)
-		plans, errPlans = c.planEach(wanted, fmt.Sprint("as pushed to ", c.repo.ID), func(ctx context.Context, f namedFile) (pullpatch.Plan, error) {
-			return c.patches.planAsPushed(ctx, c.repo.ID, f, c.sizesInRepo(ctx))
-		})
-	}()
-	recipes, err := c.recipesOf(recipe.Request{Files: p.Files})
-	<-planned
-	p.Recipes, p.Passes, p.Plans = slices.Concat(recipes...), c.passesFor(p.Files), slices.Concat(plans...)
-	return cmp.Or(err, errPlans)
-}
-
-// sizesInRepo returns a function that gives the size of a file of the repository by its SHA-256, or 0.
-func (c *call) sizesInRepo(ctx context.Context) func(string) int64 {
-	sizes, lookup := map[string]int64{}, c.Lookup
-	lookup.Request = c.Request.WithContext(ctx) // Other requests share the plan, so this one's end must not spoil it.
-	return func(name string) int64 {
-		if _, known := sizes[name]; !known {
-			sum, _ := api.ParseSHA256(name)
-			f, _ := api.Stable(lookup, files.GetFile{Repo: c.repo.ID, SHA256: sum})
-			sizes[name] = f.Size
+	included, excluded := fnmatch.Any(wish.Include), fnmatch.Any(wish.Exclude)
+	listed = slices.DeleteFunc(listed, func(f hubapi.File) bool {
+		return !patch.HoldsTensors(f.Path) || recipe.MayLack(f.Path, f.Size) || len(wish.Include) > 0 && !included(f.Path) || excluded(f.Path)
+	})
+	slices.SortStableFunc(listed, func(a, b hubapi.File) int { return cmp.Compare(b.Written, a.Written) })
+	var names []pullpatch.File
+	for _, f := range listed {
+		if names = append(names, pullpatch.File{SHA256: f.SHA256, Path: f.Path}); f.Written == listed[0].Written {
+			p.Files = append(p.Files, f.SHA256)
 		}
-		return sizes[name]
 	}
+	found, err := c.findAll(names[:min(len(names), len(p.Files)+pullpatch.MaxFiles)], c.ownFile)
+	if err != nil {
+		return err
+	}
+	plans, err := c.planEach(found[:len(p.Files)], found, how, "as pushed", func(ctx context.Context, f namedFile) (pullpatch.Plan, error) {
+		inRepo := c.filesInRepo(ctx)
+		plan, _, err := c.patches.planAsPushed(ctx, how, f.Located, func(base string) int64 { return inRepo(base).Size })
+		return plan, err
+	})
+	p.Plans = slices.Concat(plans...)
+	return err
 }

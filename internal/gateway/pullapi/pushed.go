@@ -3,58 +3,91 @@ package pullapi
 // This file makes plans and pieces from the blocks that a trainer has pushed. Whatever those lack is left to coding.go.
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
 	"granary/internal/catalog"
+	"granary/internal/catalog/files"
 	"granary/internal/format/patch"
 	"granary/internal/format/pullpatch"
 	"granary/internal/format/pushed"
+	"granary/internal/gateway/fileread"
 	"granary/internal/gateway/memory"
 )
 
-func (p *patcher) plan(ctx context.Context, repo catalog.RepoID, target namedFile, held *heldFiles) (pullpatch.Plan, error) {
-	plan, err := p.planAsPushed(ctx, repo, target, func(base string) int64 { return held.sizes[base] })
-	if err != nil || len(plan.Ends) > 0 {
-		return plan, err
-	}
-	return p.planFile(ctx, target, held)
+const (
+	// pieceWire is about the most bytes of patch in one piece. A longer one would pass from peer to peer too late.
+	pieceWire = 2 << 20
+	// shortestPiece is the length of the pieces of the densest patch.
+	shortestPiece = 4 << 20
+)
+
+// planning is what a plan depends on, besides its file and the held ones.
+type planning struct {
+	repo    catalog.RepoID
+	steps   int  // as in pullpatch.StepsParameter, or 0 for the short form
+	records bool // a piece may be all of a bundle's blocks
 }
 
-// planAsPushed returns the plan of the pushed blocks, or an empty one unless those whose bases can be used cover most of the
-// file. sizeOf gives 0 for any other base. It reads no file's bytes.
-func (p *patcher) planAsPushed(ctx context.Context, repo catalog.RepoID, target namedFile, sizeOf func(base string) int64) (plan pullpatch.Plan, _ error) {
+// planAsPushed returns the plan of the pushed blocks, and what they have shrunk the file to. The plan is empty unless those whose
+// bases can be used cover most of the file. sizeOf gives 0 for any other base. It reads no file's bytes.
+func (p *patcher) planAsPushed(ctx context.Context, how planning, target files.Located, sizeOf func(base string) int64) (plan pullpatch.Plan, share float64, _ error) {
 	isUnusable := func(s patch.Segment) bool {
 		return s.Base != "" && (s.BaseOffset < 0 || s.BaseOffset+int64(s.Len) > sizeOf(s.Base))
 	}
 	var at, covered, coded int64
 	// Bytes between blocks were not sent, mostly because they are unchanged. They are compared as their neighbour is.
-	bridge := func(neighbour patch.Segment, to int64) {
+	var neighbour patch.Segment
+	bridge := func(to int64) {
 		if gap := neighbour.Clip(at, to); gap.Len > 0 && !isUnusable(gap) {
 			plan.Segments = plan.Segments.Append(gap)
 		}
 	}
 	var ends []int64
-	if err := p.pushed.Outline(ctx, repo, target.Located, func(r patch.Request, share float64) error {
-		if slices.ContainsFunc(r, isUnusable) {
+	if err := p.pushed.Outline(ctx, how.repo, target, func(r patch.Request, share float64) error {
+		if r = patch.Request(pairing(r)); slices.ContainsFunc(r, isUnusable) {
 			return nil
 		}
-		bridge(r[0], r[0].Offset)
+		if i := slices.IndexFunc(r, func(s patch.Segment) bool { return s.Base != "" }); i >= 0 {
+			neighbour = r[i]
+		}
+		bridge(r[0].Offset)
 		for _, s := range r {
-			plan.Segments, at = plan.Segments.Append(s), s.End()
+			if plan.Segments, at = plan.Segments.Append(s), s.End(); s.Base != "" {
+				neighbour = s
+			}
 		}
 		ends, covered, coded = append(ends, at), covered+int64(r.Len()), coded+int64(share*float64(r.Len()))
 		const perSegment = 128
 		return memory.Use(ctx, int64(perSegment*len(r)))
-	}); err != nil {
-		return plan, err
+	}); err != nil || 2*covered <= target.Size || 2*coded > covered {
+		return pullpatch.Plan{}, 0, err
 	}
-	if 2*covered <= target.Size || 2*coded > covered {
-		return pullpatch.Plan{}, nil
+	bridge(target.Size)
+	share = float64(max(coded, 1)) / float64(covered)
+	if !how.records {
+		plan.Ends = pullpatch.Cut(plan.Segments, target.Size, pieceLenFor(share), ends...)
+		return plan, share, nil
 	}
-	bridge(plan.Segments[len(plan.Segments)-1], target.Size)
-	plan.Ends = pullpatch.Cut(plan.Segments, target.Size, pieceLenFor(float64(coded)/float64(covered)), ends...)
-	return plan, nil
+	records, err := p.recordEnds(ctx, target)
+	plan.Ends = pullpatch.CutEach(plan.Segments, records, max(int64(pieceWire/share), shortestPiece), ends)
+	return plan, share, err
+}
+
+// recordEnds divides a file where it passes from one bundle to another, into stretches of at most a bundle's length.
+func (p *patcher) recordEnds(ctx context.Context, f files.Located) (ends []int64, _ error) {
+	var start int64
+	err := p.reader.EachPart(ctx, f, 0, f.Size, func(part fileread.Layout, at int64) error {
+		for _, t := range part.Terms {
+			if at+int64(t.Size)-start > patch.MaxRecordLen && at > start {
+				ends, start = append(ends, at), at
+			}
+			at += int64(t.Size)
+		}
+		return nil
+	})
+	return append(ends, f.Size), err
 }
 
 // blocks returns a piece's blocks. A pushed block is used only where the request compares the same bytes with the same
@@ -62,19 +95,34 @@ func (p *patcher) planAsPushed(ctx context.Context, repo catalog.RepoID, target 
 func (p *patcher) blocks(ctx context.Context, repo catalog.RepoID, user uint64, of piece) (blocks []byte, _ error) {
 	whole := patch.Plan(of.request)
 	at, end := whole[0].Offset, whole[len(whole)-1].End()
+	codeAll := func(r patch.Request) error {
+		for len(r) > 0 {
+			var some patch.Request
+			some, r = r.Split(patch.MaxPieceLen)
+			more, err := p.code(ctx, user, piece{some, of.target, of.bases})
+			if err = cmp.Or(err, memory.Use(ctx, int64(len(more)))); err != nil {
+				return err
+			}
+			blocks = append(blocks, more...)
+		}
+		return nil
+	}
 	if !whole.Valid() || end-at != int64(of.request.Len()) {
-		return p.code(ctx, user, of)
+		err := codeAll(of.request)
+		return blocks, err
 	}
 	codeTo := func(to int64) error {
-		if at == to {
-			return nil
+		unchanged, err := p.unchanged(ctx, piece{whole.Within(at, to), of.target, of.bases})
+		for i := 0; i < len(unchanged) && err == nil; i++ {
+			err, at = codeAll(whole.Within(at, int64(unchanged[i].From))), int64(unchanged[i].To)
+			for n := unchanged[i].Len(); n > 0; n -= patch.BlockLen {
+				blocks = pullpatch.AppendBlock(blocks, pullpatch.Block{Len: min(n, patch.BlockLen)})
+			}
 		}
-		more, err := p.code(ctx, user, piece{whole.Within(at, to), of.target, of.bases})
 		if err != nil {
 			return err
 		}
-		blocks = append(blocks, more...)
-		return memory.Use(ctx, int64(len(more)))
+		return codeAll(whole.Within(at, to))
 	}
 	err := p.pushed.Each(ctx, repo, of.target, at, end, func(b pushed.Block) error {
 		r := b.Request
@@ -94,10 +142,11 @@ func (p *patcher) blocks(ctx context.Context, repo catalog.RepoID, user uint64, 
 	return blocks, err
 }
 
-// pairing returns which bytes a request compares with which, whatever their kinds.
+// pairing returns which bytes a request compares with which, whatever their kinds. A file that has kept its layout is then
+// one segment, however many tensors it has.
 func pairing(r patch.Request) (p patch.Plan) {
 	for _, s := range r {
-		s.Kind, s.Lead = patch.Bytes, 0
+		s.Kind, s.Lead = patch.Unknown, 0
 		p = p.Append(s)
 	}
 	return p

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"io"
 	"os"
-	"sync"
 
 	"granary/internal/client/pull/spare"
 	"granary/internal/crc32c"
@@ -21,8 +20,6 @@ const (
 	writeEvery = 16 << 20
 	// mostAhead is how many blocks of a spare may wait to be hashed. The more files have some, the more lanes are filled.
 	mostAhead = 64
-	// A block with fewer waypoints than this is better off sharing lanes with other files.
-	fewestWaypoints = 2
 )
 
 var blockBuffers pool.Of[[recipe.MaxPartLen]byte]
@@ -34,7 +31,6 @@ type digest struct {
 	at, written int64       // how much has been added, and how much of that the disk has been told to write
 	rooms       [2]*[recipe.MaxPartLen]byte
 	sum         *sha256lanes.Hash
-	beside      sync.WaitGroup // hashes the last block by its waypoints
 	crc         uint32
 }
 
@@ -55,26 +51,24 @@ func (d *digest) room() []byte {
 	return d.rooms[0][:]
 }
 
-// add appends a block that lies in room or in the spare. The caller may go on reading it until it adds the next.
-func (d *digest) add(block []byte, claimed []sha256lanes.Waypoint) {
+// add appends a block that lies in room or in the spare.
+func (d *digest) add(block []byte) {
 	if d.at-d.written >= writeEvery {
 		_ = linux.StartWriting(int(d.src.Fd()), d.written, d.at-d.written) // This only shortens the final sync, so a failure does not matter.
 		d.written = d.at
 	}
 	spare.Touch(func() { d.crc = crc32c.Update(d.crc, block) })
-	d.beside.Wait()
-	switch {
-	case len(claimed) < fewestWaypoints || !sha256lanes.GainsFromWaypoints():
-		spare.Touch(func() { d.sum.Add(block) })
-		d.sum.Wait(mostAhead)
-	case d.spare != nil: // Making the next block takes too little time to be worth another core.
-		spare.Touch(func() { d.sum.AddNow(block, claimed) })
-	default:
-		d.sum.Wait(0)
-		d.beside.Go(func() { d.sum.AddNow(block, claimed) })
-	}
+	spare.Touch(func() { d.sum.Add(block) })
+	d.sum.Wait(mostAhead)
 	d.at += int64(len(block))
 	d.rooms[0], d.rooms[1] = d.rooms[1], d.rooms[0]
+}
+
+// take adds a range that has been hashed already, unless that began from another state than the digest has come to.
+func (d *digest) take(h *hashedRange) {
+	if d.sum.IsAt(h.From, h.start) {
+		d.sum, d.crc, d.at = h.sum, crc32c.Join(d.crc, h.crc, h.To-h.From), h.To
+	}
 }
 
 // readTo adds the file's bytes up to an offset, or to its end if that comes first.
@@ -90,14 +84,13 @@ func (d *digest) readTo(ctx context.Context, end int64) error {
 				return err
 			}
 		}
-		d.add(block, nil)
+		d.add(block)
 	}
 	return context.Cause(ctx)
 }
 
 // finish returns the SHA-256 and the CRC-32. The digest cannot be used afterwards.
 func (d *digest) finish() (sum string, crc uint32) {
-	d.beside.Wait()
 	whole := d.sum.Sum()
 	for _, room := range d.rooms {
 		if room != nil {

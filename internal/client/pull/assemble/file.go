@@ -32,6 +32,42 @@ type File struct {
 	Hashed *Hashed
 	// Spare, if set, has just been made the draft. Its bytes are patched and hashed where they lie.
 	Spare *spare.File
+
+	checked bool         // see IsChecked
+	patched atomic.Int64 // the bytes that NewPatching has counted as done
+}
+
+// IsChecked reports whether a Patching or CheckInPlace has found the file to have its SHA-256, and has synced it.
+func (f *File) IsChecked() bool { return f.checked }
+
+// CheckInPlace checks the file at Final, if InPlace is set. If that is wrong, a Set can mend it.
+func (f *File) CheckInPlace(ctx context.Context) (err error) {
+	if f.InPlace.Load() {
+		f.checked, err = f.verify(ctx, f.hashWhole)
+	}
+	return err
+}
+
+// HasEarlierDraft reports whether an earlier pull has left a draft, which only a Set can tell the right parts of.
+func (f *File) HasEarlierDraft() bool {
+	info, err := f.Root.Stat(f.Draft)
+	return err == nil && info.Size() > 0 && f.Spare == nil
+}
+
+// ForgetPatches readies a file that NewPatching has failed to give for a Set, which will take its draft for an earlier pull's.
+func (f *File) ForgetPatches(done *atomic.Int64) {
+	f.Spare = nil
+	done.Add(-f.patched.Swap(0))
+}
+
+// createDraft makes a draft of the right size, and reports whether there was one already.
+func (f *File) createDraft() (earlier bool, _ error) {
+	draft, err := f.Root.OpenFile(f.Draft, os.O_WRONLY|os.O_CREATE, 0o666)
+	if err != nil {
+		return false, err
+	}
+	size, err := draft.Seek(0, io.SeekEnd)
+	return size > 0, cmp.Or(err, draft.Truncate(f.Size), draft.Close())
 }
 
 // DraftPath returns where the draft was when the pull began. Nothing may be written there, since the folder can move.

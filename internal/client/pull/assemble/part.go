@@ -28,15 +28,13 @@ type part struct {
 	present atomic.Bool          // the part has been written to the file, though perhaps not checked
 	slot    atomic.Pointer[slot] // where recent last saved its wire form
 
-	promised  atomic.Bool  // patches will give it: see stretch.go
-	unwritten atomic.Int64 // how many of its bytes in the file they have yet to give
-
 	mu      sync.Mutex    // locked while the part is written
 	arrived chan struct{} // closed when present is set
 	copies  []localCopy   // what can be copied from local files
 	lacks   recipe.Runs   // what must be fetched
 	sizes   []int32       // of its chunks, once it has been checked
 	local   int           // how many of its bytes came from local files
+	patched int64         // how many of its bytes in the file patches have given
 }
 
 // buffer returns memory for the part's data, and a function that releases it.
@@ -73,7 +71,6 @@ func (p *part) setMissing() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.copies, p.lacks, p.sizes, p.local = nil, p.span.Runs, nil, 0
-	p.promised.Store(false)
 	if p.present.Swap(false) {
 		p.file.set.done.Add(-int64(p.fileBytes()))
 		p.arrived = make(chan struct{})
@@ -93,16 +90,12 @@ func (p *part) lacking() int {
 	return p.lacks.Len()
 }
 
-// arrival returns a channel that is closed once the part is present.
-func (p *part) arrival() <-chan struct{} {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	return p.arrived
-}
-
 func (p *part) await(ctx context.Context) error {
+	p.mu.Lock()
+	arrived := p.arrived
+	p.mu.Unlock()
 	select {
-	case <-p.arrival():
+	case <-arrived:
 		return nil
 	case <-ctx.Done():
 		return context.Cause(ctx)

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"io"
 	"os"
 	"sync"
 
@@ -22,9 +21,6 @@ type file struct {
 	// writing lets one goroutine write to the file at a time. The kernel allows no more either, but would make the
 	// others spin and not sleep.
 	writing sync.Mutex
-
-	expecting chan struct{} // closed once Expect has filled stretches
-	stretches []*Stretch
 }
 
 func newFile(s *Set, target *File, r recipe.Recipe) (*file, error) {
@@ -32,7 +28,7 @@ func newFile(s *Set, target *File, r recipe.Recipe) (*file, error) {
 	if err != nil || r.Size() != target.Size {
 		return nil, fmt.Errorf("%q: %w", target.Name, cmp.Or(err, recipe.ErrMalformed))
 	}
-	f := &file{File: target, set: s, places: places, expecting: make(chan struct{})}
+	f := &file{File: target, set: s, places: places}
 	for _, p := range r.Parts {
 		f.parts = append(f.parts, &part{Part: p, file: f, arrived: make(chan struct{}),
 			span: hubcall.Span{File: f.SHA256, Bundle: r.Bundles[p.Bundle]}})
@@ -56,7 +52,7 @@ func newFile(s *Set, target *File, r recipe.Recipe) (*file, error) {
 // been computed. Otherwise begin looks for parts that an earlier pull left in the draft. It recognises them by
 // their hashes, so it does not matter which writes survived a kill or a power cut.
 func (f *file) begin(ctx context.Context) error {
-	if f.InPlace.Load() {
+	if f.InPlace.Load() || f.checked {
 		for _, p := range f.parts {
 			p.setPresent(nil, p.fileBytes())
 		}
@@ -67,16 +63,6 @@ func (f *file) begin(ctx context.Context) error {
 		return err
 	}
 	return f.checkDraft(ctx)
-}
-
-// createDraft makes a draft of the right size, and reports whether there was one already.
-func (f *file) createDraft() (earlier bool, _ error) {
-	draft, err := f.Root.OpenFile(f.Draft, os.O_WRONLY|os.O_CREATE, 0o666)
-	if err != nil {
-		return false, err
-	}
-	size, err := draft.Seek(0, io.SeekEnd)
-	return size > 0, cmp.Or(err, draft.Truncate(f.Size), draft.Close())
 }
 
 // checkDraft checks every part of the draft. It records the right ones as present, and the wrong ones as
@@ -94,12 +80,8 @@ func (f *file) checkDraft(ctx context.Context) error {
 // hashAsPartsArrive hashes the file, and waits for each part that has not arrived yet.
 func (f *file) hashAsPartsArrive(ctx context.Context, d *digest) error {
 	for _, place := range f.places {
-		select {
-		case <-f.parts[place.Part].arrival():
-		case <-f.expecting:
-			return f.hashWithPatches(ctx, d)
-		case <-ctx.Done():
-			return context.Cause(ctx)
+		if err := f.parts[place.Part].await(ctx); err != nil {
+			return err
 		}
 		if err := d.readTo(ctx, endOf(place)); err != nil {
 			return err
@@ -111,7 +93,6 @@ func (f *file) hashAsPartsArrive(ctx context.Context, d *digest) error {
 // repair prepares another round for a file whose SHA-256 was wrong. It copies a file that was in place to the draft
 // path, and finds out which parts must be fetched again.
 func (f *file) repair(ctx context.Context) error {
-	f.expecting, f.stretches = nil, nil
 	if f.InPlace.Load() {
 		if old, err := os.Open(f.Final); err == nil {
 			err = f.copyToDraft(old)

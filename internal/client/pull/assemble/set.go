@@ -92,14 +92,32 @@ func New(ctx context.Context, hub Hub, files []*File, recipes []recipe.Recipe, d
 	return s, err
 }
 
+// ForPeers returns the set of the parts of files that are all checked, which can only be served.
+func ForPeers(ctx context.Context, files []*File, recipes []recipe.Recipe) (*Set, error) {
+	for _, f := range files {
+		f.checked = true
+	}
+	s, err := New(ctx, nil, files, recipes, new(atomic.Int64))
+	if err == nil {
+		s.filled.Store(true)
+	}
+	return s, err
+}
+
 // Fill returns once every file is durable and has its SHA-256, either in place or as a draft.
 func (s *Set) Fill(ctx context.Context, fetcher parts.Fetcher) (total parts.Received, _ error) {
 	s.planCopies()
 	s.offers = nil
+	for _, p := range s.parts {
+		if p.file.checked && !p.present.Load() { // Patches have given the bytes that could have been copied too.
+			p.setPresent(nil, p.fileBytes())
+		}
+	}
+	unchecked := slices.DeleteFunc(slices.Clone(s.files), func(f *file) bool { return f.checked })
 	// The first round trusts local bytes, and the second fetches the parts that turned out to be wrong. By then every
 	// part has been checked, so if a third round fails too, the disk or the hub is at fault.
 	const rounds = 3
-	for round, files := 1, s.files; ; round++ {
+	for round, files := 1, unchecked; ; round++ {
 		received, wrong, err := s.round(ctx, fetcher, files)
 		total.Hub += received.Hub
 		total.Peers += received.Peers
@@ -177,7 +195,7 @@ func (s *Set) Size(i int) int {
 
 func (s *Set) Wanted() (wanted []int) {
 	for _, i := range s.order {
-		if p := s.parts[i]; !p.promised.Load() && p.lacking() > 0 {
+		if s.parts[i].lacking() > 0 {
 			wanted = append(wanted, i)
 		}
 	}

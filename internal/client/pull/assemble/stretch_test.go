@@ -8,8 +8,9 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
+	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"granary/internal/client/pull/parts"
@@ -18,15 +19,6 @@ import (
 	"granary/internal/must"
 	"granary/internal/sha256lanes"
 )
-
-// withPatches calls patch before its first fetch from the hub.
-type withPatches struct{ patch func() }
-
-func (w *withPatches) Fetch(ctx context.Context, s parts.Set) (parts.Received, error) {
-	w.patch()
-	w.patch = func() {}
-	return parts.HubOnly{}.Fetch(ctx, s)
-}
 
 // inverted is the SHA-256 that tests give a spare, which has the inverse of each of the file's bytes.
 const inverted = "inverted"
@@ -49,13 +41,13 @@ func giveSpare(t *testing.T, f *File, want []byte) {
 	}
 }
 
-// blocksOf gives data as the bytes at this offset of a file. Most blocks get that file's waypoints.
+// blocksOf gives data as the bytes at this offset of a file, if the draft has their inverse or nothing. Most blocks get waypoints.
 func blocksOf(data []byte, blockLen int, at int64, file *sha256lanes.Waypoints) Blocks {
 	return func() (int, Fill) {
 		block, from := data[:min(blockLen, len(data))], at
 		data, at = data[len(block):], at+int64(len(block))
 		return len(block), func(room []byte, holds string) []sha256lanes.Waypoint {
-			if holds == inverted {
+			if holds != "" {
 				invert(room)
 			} else {
 				copy(room, block)
@@ -68,61 +60,104 @@ func blocksOf(data []byte, blockLen int, at int64, file *sha256lanes.Waypoints) 
 	}
 }
 
-// Stretches come in any order and at any time, beside local copies. For odd seeds some are wrong, short or abandoned.
-// From seed 12 on, the draft is a spare.
+// someSteps cuts each of some steps differently.
+func someSteps(rng *rand.Rand, n int, size int64) (steps []Step) {
+	for range n {
+		var ranges []Range
+		for at := int64(0); at < size; at = ranges[len(ranges)-1].To {
+			ranges = append(ranges, Range{at, min(at+1+rng.Int64N(3<<20), size)})
+		}
+		steps = append(steps, Step{inverted, ranges})
+	}
+	return steps
+}
+
+// Stretches of one or three steps, each of which inverts the file, come in any order beside local copies. For odd seeds some are
+// wrong or short, or never come. From seed 12 on, the draft is a spare.
 func TestAnyStretchesGiveTheFile(t *testing.T) {
 	hub := newBundle(10 << 20)
-	for seed := range uint64(20) {
+	for seed := range uint64(24) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
-				rng, faulty := rand.New(rand.NewPCG(seed, 1)), seed%2 == 1
-				want, r := hub.file(append(hub.someRuns(rng)[:1], recipe.Run{To: hub.table.Chunks()})...)
-				hub.sent.Store(0)
-				s, f := setFor(t, hub, want, r, func(f *File) {
-					if seed >= 12 {
-						giveSpare(t, f, want)
-					}
-				})
-				if seed%12 >= 4 {
-					local, localRecipe := hub.file(recipe.Run{To: 1 + rng.IntN(hub.table.Chunks())})
-					base := filepath.Join(t.TempDir(), "base")
-					must.Do(os.WriteFile(base, local, 0o600))
-					s.Offer(base, localRecipe)
-				}
-				waypoints := sha256lanes.New().AddWithWaypoints(want)
-				var ranges []Range
-				for at := int64(0); at < f.Size; at = ranges[len(ranges)-1].To {
-					ranges = append(ranges, Range{at, min(at+1+rng.Int64N(3<<20), f.Size)})
-				}
-				must.Get(s.Fill(t.Context(), &withPatches{func() {
-					time.Sleep(time.Duration(rng.IntN(2)))
-					stretches := s.Expect(f, ranges)
-					for _, i := range rng.Perm(len(ranges)) {
-						time.Sleep(time.Duration(rng.Int64N(int64(longestTurn))))
-						data, blockLen := want[ranges[i].From:ranges[i].To], 8<<10+rng.IntN(1<<20)
-						switch stretch, way := stretches[i], rng.IntN(8); {
-						case stretch == nil:
-						case faulty && way == 0:
-							stretch.Abandon()
-						case faulty && way == 1:
-							stretch.Hold(blocksOf(make([]byte, len(data)), blockLen, ranges[i].From, waypoints))
-						case faulty && way == 2:
-							stretch.Hold(blocksOf(data[:len(data)/2], blockLen, ranges[i].From, waypoints))
-						case way == 3:
-							must.Do(stretch.Write(blocksOf(data, blockLen, ranges[i].From, waypoints)))
-						default:
-							stretch.Hold(blocksOf(data, blockLen, ranges[i].From, waypoints))
-						}
-					}
-				}}))
-				if !bytes.Equal(must.Get(os.ReadFile(f.DraftPath())), want) || s.done.Load() != f.Size {
-					t.Errorf("wrong bytes, or only %d of %d are counted", s.done.Load(), f.Size)
-				}
-				if seed%12 < 4 && !faulty && hub.sent.Load() > 0 {
-					t.Errorf("%d plain bytes were fetched although patches gave them all", hub.sent.Load())
+			rng, faulty := rand.New(rand.NewPCG(seed, 1)), seed%2 == 1
+			want, r := hub.file(append(hub.someRuns(rng)[:1], recipe.Run{To: hub.table.Chunks()})...)
+			hub.sent.Store(0)
+			s, f := setFor(t, hub, want, r, func(f *File) {
+				if f.Hashed = new(Hashed); seed >= 12 {
+					giveSpare(t, f, want)
 				}
 			})
+			if seed%12 >= 8 {
+				local, localRecipe := hub.file(recipe.Run{To: 1 + rng.IntN(hub.table.Chunks())})
+				base := filepath.Join(t.TempDir(), "base")
+				must.Do(os.WriteFile(base, local, 0o600))
+				s.Offer(base, localRecipe)
+			}
+			waypoints := sha256lanes.New().AddWithWaypoints(want)
+			if seed%6 == 4 { // False waypoints cost only time.
+				waypoints = sha256lanes.New().AddWithWaypoints(invert(bytes.Clone(want)))
+			}
+			patching := s.Patching()
+			stretches := slices.Concat(must.Get(patching.Expect(f, someSteps(rng, 1+int(seed&2), f.Size)))...)
+			must.Do(patching.Run(t.Context(), func(context.Context) (gaveAll bool) {
+				gaveAll = true
+				for _, i := range rng.Perm(len(stretches)) {
+					stretch, way, blockLen := stretches[i], rng.IntN(8), 8<<10+rng.IntN(1<<20)
+					if stretch == nil {
+						continue
+					}
+					switch data := want[stretch.From:stretch.To]; {
+					case faulty && way == 0:
+						gaveAll = false
+					case faulty && way == 1:
+						stretch.Apply(blocksOf(make([]byte, len(data)), blockLen, stretch.From, waypoints))
+					case faulty && way == 2:
+						stretch.Apply(blocksOf(data[:len(data)/2], blockLen, stretch.From, waypoints))
+					default:
+						stretch.Apply(blocksOf(data, blockLen, stretch.From, waypoints))
+					}
+				}
+				return gaveAll
+			}))
+			isRight := bytes.Equal(must.Get(os.ReadFile(f.DraftPath())), want)
+			if f.IsChecked() && !isRight || seed%12 < 8 && !faulty && !f.IsChecked() {
+				t.Errorf("the patches gave the file: %t, and it counts as checked: %t", isRight, f.IsChecked())
+			}
+			must.Get(s.Fill(t.Context(), parts.HubOnly{}))
+			if !bytes.Equal(must.Get(os.ReadFile(f.DraftPath())), want) || s.done.Load() != f.Size {
+				t.Errorf("wrong bytes, or only %d of %d are counted", s.done.Load(), f.Size)
+			}
+			if seed%12 < 8 && !faulty && hub.sent.Load() > 0 {
+				t.Errorf("%d plain bytes were fetched although patches gave them all", hub.sent.Load())
+			}
+			draft := must.Get(f.Open())
+			defer draft.Close()
+			if !f.Hashed.Unchanged(draft, f.SHA256) {
+				t.Error("the joined CRC is not the file's")
+			}
 		})
+	}
+}
+
+// The last stretch has the file's true waypoints and bytes, so by itself it leads to the right SHA-256.
+func TestAWaypointHidesNoWrongByteBeforeIt(t *testing.T) {
+	hub := newBundle(4 << 20)
+	want, r := hub.file(recipe.Run{To: hub.table.Chunks()})
+	waypoints := sha256lanes.New().AddWithWaypoints(want)
+	const cut = 2<<20 + 105
+	for _, wrongAt := range []int{0, cut - 1, cut, cut + sha256lanes.Stride} {
+		_, f := setFor(t, hub, want, r)
+		given, patching := bytes.Clone(want), NewPatching(new(atomic.Int64))
+		given[wrongAt]++
+		stretches := must.Get(patching.Expect(f, []Step{{f.SHA256, []Range{{0, cut}, {cut, f.Size}}}}))[0]
+		must.Do(patching.Run(t.Context(), func(context.Context) bool {
+			for _, s := range stretches {
+				s.Apply(blocksOf(given[s.From:s.To], 640<<10, s.From, waypoints))
+			}
+			return true
+		}))
+		if f.IsChecked() {
+			t.Errorf("a wrong byte at %d went unnoticed", wrongAt)
+		}
 	}
 }
 
@@ -151,15 +186,19 @@ func TestASpareThatIsCutShortWhileItIsPatchedIsFetchedAgain(t *testing.T) {
 	for cutAt := range 3 {
 		s, f := setFor(t, hub, want, r, func(f *File) { giveSpare(t, f, want) })
 		next, blocks := blocksOf(want, 1<<20, 0, sha256lanes.New().AddWithWaypoints(want)), 0
-		must.Get(s.Fill(t.Context(), &withPatches{func() {
-			s.Expect(f, []Range{{0, f.Size}})[0].Hold(func() (int, Fill) {
+		patching := s.Patching()
+		whole := must.Get(patching.Expect(f, []Step{{f.SHA256, []Range{{0, f.Size}}}}))[0][0]
+		must.Do(patching.Run(t.Context(), func(context.Context) bool {
+			whole.Apply(func() (int, Fill) {
 				blocks++
 				if blocks == 1+cutAt {
 					must.Do(os.Truncate(f.DraftPath(), 0))
 				}
 				return next()
 			})
-		}}))
+			return true
+		}))
+		must.Get(s.Fill(t.Context(), parts.HubOnly{}))
 		if !bytes.Equal(must.Get(os.ReadFile(f.DraftPath())), want) {
 			t.Errorf("a cut before block %d has left wrong bytes", cutAt)
 		}

@@ -50,7 +50,12 @@ type Patches interface {
 	Set
 	// EndServing is called by a Fetcher that has served the set, once it has stopped. The pieces may then be freed.
 	EndServing()
+	// IsEarlier reports whether they are of a step that this server has missed, and that its fleet is therefore not taking now.
+	IsEarlier() bool
 }
+
+// MostPatchesAtOnce is how many calls of FromHub a Fetcher makes at a time for Patches, which bound their bytes themselves.
+const MostPatchesAtOnce = 64
 
 // Received counts the bytes that arrived, by their source.
 type Received struct{ Hub, Peers int64 }
@@ -64,12 +69,13 @@ type Fetcher interface {
 // HubOnly is the Fetcher that uses no peers.
 type HubOnly struct{}
 
-const atOnce = 16
-
 // Fetch takes every wanted part from the hub.
 func (HubOnly) Fetch(ctx context.Context, s Set) (Received, error) {
 	var total atomic.Int64
-	wanted := s.Wanted()
+	wanted, atOnce := s.Wanted(), 16
+	if _, arePatches := s.(Patches); arePatches {
+		atOnce = MostPatchesAtOnce
+	}
 	err := parallel.For(ctx, len(wanted), atOnce, func(ctx context.Context, n int) error {
 		received, err := s.FromHub(ctx, wanted[n])
 		total.Add(received)

@@ -60,7 +60,7 @@ func (b bases) decoder(r patch.Request, load func() []byte) assemble.Blocks {
 		block, r = r.Split(next.Len)
 		blocks = rest
 		return block.Len(), func(data []byte, holds string) []sha256lanes.Waypoint {
-			if b.read(block, data, holds) == nil {
+			if b.read(block, data, holds) == nil && len(next.Coded) > 0 {
 				_ = patch.Decode(data, data, next.Coded)
 			}
 			return next.Waypoints

@@ -9,27 +9,26 @@ import (
 	"cmp"
 	"context"
 	"crypto/sha256"
-	"maps"
 	"path/filepath"
 	"slices"
+	"sync"
+	"sync/atomic"
 
 	"granary/internal/client/pull/assemble"
 	"granary/internal/client/pull/parts"
-	"granary/internal/format/patch"
 	"granary/internal/format/pullpatch"
+	"granary/internal/parallel"
 )
 
 // Hub is what this package needs of a hubcall.Client.
 type Hub interface {
-	Plans(ctx context.Context, ask pullpatch.Ask, sizes []int64) (pullpatch.Answer, error)
-	Patch(ctx context.Context, file string, req patch.Request) ([]byte, error)
+	Plans(ctx context.Context, ask pullpatch.Ask, sizes []int64, steps int) (pullpatch.Answer, error)
+	Pieces(ctx context.Context, list pullpatch.List) ([]byte, error)
 }
 
-// Fetcher is a parts.Fetcher for the set Plain, whose parts are the files' own bytes and not patches. It uses Next
-// twice: to fetch pieces of patches, and then to fetch the parts that those do not give.
+// Fetcher fetches the pieces of some plans, once.
 type Fetcher struct {
 	Plans  *Plans
-	Plain  *assemble.Set
 	Next   parts.Fetcher
 	Shared bool // Next serves peers, so pieces are saved for them
 	Spools *Spools
@@ -37,86 +36,129 @@ type Fetcher struct {
 	Spare int64
 	Say   func(message string)
 
-	tried bool
+	window            *window
+	spooled, inMemory atomic.Int64
 }
 
-// Fetch uses patches only the first time that it is called.
-func (f *Fetcher) Fetch(ctx context.Context, plain parts.Set) (parts.Received, error) {
-	var patched parts.Received
-	if !f.tried && len(plain.Wanted()) > 0 {
-		var err error
-		patched, err = f.fetchPieces(ctx)
-		if ctx.Err() != nil {
-			return patched, context.Cause(ctx)
-		} else if err != nil {
-			f.Say("Going on without patches: " + err.Error())
-		}
-	}
-	f.tried = true
-	rest, err := f.Next.Fetch(ctx, plain)
-	return parts.Received{Hub: patched.Hub + rest.Hub, Peers: patched.Peers + rest.Peers}, err
-}
-
-func (f *Fetcher) fetchPieces(ctx context.Context) (total parts.Received, _ error) {
+// Fetch fetches and applies the pieces that are needed. If the hub or the peers fail, it says so and leaves the rest undone. Its
+// errors are those of the disk.
+func (f *Fetcher) Fetch(ctx context.Context, into *assemble.Patching) (total parts.Received, _ error) {
+	f.window = newWindow()
+	var sets []*set
 	for _, b := range f.Plans.batches {
-		received, err := f.fetchBatch(ctx, b)
-		total.Hub, total.Peers = total.Hub+received.Hub, total.Peers+received.Peers
+		answer, err := b.answer()
+		if err != nil {
+			f.giveUp(ctx, err)
+			continue
+		}
+		more, err := f.newSets(b, answer, into)
 		if err != nil {
 			return total, err
 		}
+		sets = append(sets, more...)
 	}
-	return total, nil
-}
-
-func (f *Fetcher) fetchBatch(ctx context.Context, b *batch) (none parts.Received, _ error) {
-	answer, err := b.answer()
-	if err != nil {
-		return none, err
-	}
-	s := f.newSet(b, answer)
-	if len(s.Wanted()) == 0 {
-		return none, nil
-	}
-	s.spool = f.Spools.add(filepath.Dir(b.files[0].DraftPath()))
-	received, err := f.Next.Fetch(ctx, s)
-	for _, i := range s.Wanted() {
-		s.pieces[i].stretch.Abandon()
-	}
-	return received, err
-}
-
-// newSet returns the set of pieces. The pieces and the set's id depend only on the plans, not on which parts are here
-// already. A pull that is resumed therefore joins the same swarm as its peers.
-func (f *Fetcher) newSet(b *batch, answer pullpatch.Answer) *set {
-	s, id := &set{Fetcher: f, bases: b.bases, signers: answer.Signers}, sha256.New()
-	revealed := map[string]bool{} // the files whose bytes the pieces reveal, by SHA-256
-	id.Write([]byte("pieces 1"))
-	for i, plan := range answer.Plans {
-		file := b.files[i]
-		var pieces []*piece
-		var ranges []assemble.Range
-		for _, r := range plan.Pieces() {
-			if len(r.Bases()) == 0 {
-				continue
-			}
-			for _, sum := range append(r.Bases(), file.SHA256) {
-				revealed[sum] = true
-			}
-			id.Write([]byte("\n" + file.SHA256 + r.Query()))
-			pieces = append(pieces, &piece{file: file.SHA256, request: r, group: i / assemble.MostFilesAtOnce})
-			ranges = append(ranges, assemble.Range{From: r[0].Offset, To: r[len(r)-1].End()})
+	var mu sync.Mutex
+	err := into.Run(ctx, func(ctx context.Context) bool {
+		// A piece may wait for one of an earlier step, whose set is earlier in the list and so has begun.
+		err := parallel.For(ctx, len(sets), pullpatch.MostSteps, func(ctx context.Context, i int) error {
+			sets[i].ended = ctx.Done()
+			received, err := f.Next.Fetch(ctx, sets[i])
+			mu.Lock()
+			defer mu.Unlock()
+			total.Hub, total.Peers = total.Hub+received.Hub, total.Peers+received.Peers
+			return err
+		})
+		if err != nil {
+			f.giveUp(ctx, err)
 		}
-		if len(pieces) > 0 && b.bases.fit(plan) {
-			for n, stretch := range f.Plain.Expect(file, ranges) {
-				pieces[n].stretch = stretch
-			}
-		}
-		s.pieces = append(s.pieces, pieces...)
-	}
-	// Pieces are fetched roughly in this order, which is the one in which they are applied.
-	slices.SortStableFunc(s.pieces, func(a, b *piece) int {
-		return cmp.Or(cmp.Compare(a.group, b.group), cmp.Compare(a.request[0].Offset, b.request[0].Offset))
+		return err == nil
 	})
-	s.id, s.files = [32]byte(id.Sum(nil)), slices.Sorted(maps.Keys(revealed))
+	return total, err
+}
+
+func (f *Fetcher) giveUp(ctx context.Context, err error) {
+	if ctx.Err() == nil {
+		f.Say("Going on without patches: " + err.Error())
+	}
+}
+
+// newSets returns the sets that have a piece which is needed: one for each step, the oldest first.
+func (f *Fetcher) newSets(b *batch, answer pullpatch.Answer, into *assemble.Patching) (sets []*set, _ error) {
+	var byAge [pullpatch.MostSteps][]*piece // the last step's first
+	for i, plan := range answer.Plans {
+		if len(plan.Ends) == 0 {
+			continue
+		}
+		steps := plan.Steps(b.files[i].SHA256)
+		pieces, expected := make([][]*piece, len(steps)), make([]assemble.Step, len(steps))
+		for n, step := range steps {
+			for _, r := range step.Pieces() {
+				if len(r.Bases()) == 0 && !step.IsAsPushed() {
+					continue // The hub would have to code what it can send plain.
+				}
+				pieces[n] = append(pieces[n], &piece{Named: pullpatch.Named{File: step.SHA256, Request: r}, group: i / assemble.MostFilesAtOnce})
+			}
+			expected[n] = assemble.Step{SHA256: step.SHA256, Ranges: rangesOf(pieces[n])}
+		}
+		if b.bases.fit(plan) {
+			stretches, err := into.Expect(b.files[i], expected)
+			if err != nil {
+				return nil, err
+			}
+			for n := range steps {
+				for k, p := range pieces[n] {
+					p.stretch = stretches[n][k]
+				}
+			}
+		}
+		for n := range steps {
+			byAge[len(steps)-1-n] = append(byAge[len(steps)-1-n], pieces[n]...)
+		}
+	}
+	for age, pieces := range slices.Backward(byAge[:]) {
+		if slices.ContainsFunc(pieces, func(p *piece) bool { return p.stretch != nil }) {
+			s := f.newSet(pieces, answer.TakesLists)
+			s.bases, s.signers, s.isEarlier = b.bases, answer.Signers, age > 0
+			s.spool = f.Spools.add(filepath.Dir(b.files[0].DraftPath()))
+			sets = append(sets, s)
+		}
+	}
+	return sets, nil
+}
+
+func rangesOf(pieces []*piece) (ranges []assemble.Range) {
+	for _, p := range pieces {
+		ranges = append(ranges, assemble.Range{From: p.Request[0].Offset, To: p.Request[len(p.Request)-1].End()})
+	}
+	return ranges
+}
+
+// newSet returns the set of one step's pieces. Its parts and its id depend only on the plans, not on which pieces are needed or
+// which other steps are taken. A pull that is resumed or is behind therefore joins the same swarm as its peers.
+func (f *Fetcher) newSet(pieces []*piece, takesLists bool) *set {
+	// Pieces are fetched roughly in this order, which is the one in which their hashes are joined.
+	slices.SortStableFunc(pieces, func(a, b *piece) int {
+		return cmp.Or(cmp.Compare(a.group, b.group), cmp.Compare(a.Request[0].Offset, b.Request[0].Offset))
+	})
+	// Many small pieces are joined into lists, of which there remain enough to share among the servers of a site.
+	const fewestParts = 32
+	var all pullpatch.List
+	for _, p := range pieces {
+		all = append(all, p.Named)
+	}
+	longest := min(all.Len()/fewestParts, pullpatch.MaxListedData)
+	s, id := &set{Fetcher: f}, sha256.New()
+	id.Write([]byte("pieces 2"))
+	for from, to := 0, 1; from < len(all); to++ {
+		if takesLists && to < len(all) && to-from < pullpatch.MostListed && all[from:to+1].Len() <= longest {
+			continue
+		}
+		s.parts = append(s.parts, &part{list: all[from:to], pieces: pieces[from:to]})
+		for ; from < to; from++ {
+			id.Write([]byte("\n" + all[from].String()))
+		}
+		id.Write([]byte("\n"))
+	}
+	s.id, s.files = [32]byte(id.Sum(nil)), slices.Compact(slices.Sorted(slices.Values(all.Files())))
 	return s
 }

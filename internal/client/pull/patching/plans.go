@@ -26,11 +26,10 @@ const (
 // Plans is the hub's plans for patching some files, which may not have arrived yet.
 type Plans struct {
 	hub     Hub
-	unasked pullpatch.Unasked
 	batches []*batch
 }
 
-// batch is as many files as one request for plans can name. Their pieces are one set for peers.
+// batch is as many files as one request for plans can name. Their pieces of one step are one set for peers.
 type batch struct {
 	files  []*assemble.File
 	bases  bases // filled once answer has returned
@@ -43,28 +42,38 @@ type namedBase struct {
 	name string
 }
 
-// Ask begins to ask the hub how to patch the weight files among these. local lists this machine's files, the likeliest
-// bases first, and localDir is the folder that the pull fills, if it is not the cache. The hub is asked nothing unless
-// this machine has a weight file, and the plans that it has sent unasked will not do.
-func Ask(ctx context.Context, hub Hub, unasked pullpatch.Unasked, files []*assemble.File, local func() []folder.Base, localDir string) *Plans {
-	p := &Plans{hub: hub, unasked: unasked}
+// Ask begins to ask the hub how to patch the weight files among these, in at most so many steps. local lists this machine's files,
+// the likeliest bases first, and localDir is the folder that the pull fills, if it is not the cache. The hub is asked nothing
+// unless this machine has a weight file, and the plans that it has sent unasked will not do.
+func Ask(ctx context.Context, hub Hub, unasked pullpatch.Unasked, steps int, files []*assemble.File, local func() []folder.Base, localDir string) *Plans {
+	p := &Plans{hub: hub}
 	files = slices.DeleteFunc(slices.Clone(files), func(f *assemble.File) bool {
 		return !patch.HoldsTensors(f.Name) || f.InPlace.Load() || f.Size < folder.MinBaseSize
 	})
 	if len(files) == 0 {
 		return p
 	}
-	var all []namedBase
-	found := local()
-	for i, name := range folder.Names(found, localDir) {
-		all = append(all, namedBase{found[i], name})
+	found, paths := local(), bases{}
+	for _, b := range found {
+		paths[b.ETag] = b.Path
 	}
-	for some := range slices.Chunk(files, pullpatch.MaxFiles) {
-		b, candidates := &batch{files: some, bases: bases{}}, all
-		if len(some) < len(files) {
-			candidates = namesakes(all, some)
+	named := sync.OnceValue(func() (all []namedBase) {
+		for i, name := range folder.Names(found, localDir) {
+			all = append(all, namedBase{found[i], name})
 		}
-		b.answer = sync.OnceValues(func() (pullpatch.Answer, error) { return p.ask(ctx, b, candidates) })
+		return all
+	})
+	for some := range slices.Chunk(files, pullpatch.MaxFiles) {
+		b := &batch{files: some}
+		b.answer = sync.OnceValues(func() (pullpatch.Answer, error) {
+			if answer, ok := unasked.About(sumsOf(some), func(base string) bool { return paths[base] != "" }); ok {
+				b.bases = paths
+				return answer, nil
+			} else if len(some) < len(files) {
+				return p.ask(ctx, b, namesakes(named(), some), steps)
+			}
+			return p.ask(ctx, b, named(), steps)
+		})
 		p.batches = append(p.batches, b)
 	}
 	go func() {
@@ -74,6 +83,13 @@ func Ask(ctx context.Context, hub Hub, unasked pullpatch.Unasked, files []*assem
 		})
 	}()
 	return p
+}
+
+func sumsOf(files []*assemble.File) (sums []string) {
+	for _, f := range files {
+		sums = append(sums, f.SHA256)
+	}
+	return sums
 }
 
 // namesakes returns the local files that have the path of one of these files, or else those that have the name of one in
@@ -91,7 +107,8 @@ func namesakes(local []namedBase, files []*assemble.File) []namedBase {
 	return local
 }
 
-func (p *Plans) ask(ctx context.Context, b *batch, local []namedBase) (pullpatch.Answer, error) {
+func (p *Plans) ask(ctx context.Context, b *batch, local []namedBase, steps int) (pullpatch.Answer, error) {
+	b.bases = bases{}
 	ask := pullpatch.Ask{Held: weightFiles(local, b.bases)}
 	if len(ask.Held) == 0 {
 		return pullpatch.Answer{}, nil
@@ -100,10 +117,26 @@ func (p *Plans) ask(ctx context.Context, b *batch, local []namedBase) (pullpatch
 	for _, f := range b.files {
 		ask.Wanted, sizes = append(ask.Wanted, pullpatch.File{SHA256: f.SHA256, Path: f.Name}), append(sizes, f.Size)
 	}
-	if answer, ok := p.unasked.Answer(ask); ok {
-		return answer, nil
+	return p.hub.Plans(ctx, ask, sizes, steps)
+}
+
+// AsPushed waits for the plans, and returns the files that have one, if all of those are the trainer's own. chained says that some
+// take several steps.
+func (p *Plans) AsPushed() (files []*assemble.File, chained bool) {
+	for _, b := range p.batches {
+		answer, err := b.answer()
+		if err != nil {
+			return nil, false // Fetch reports it.
+		}
+		for i, plan := range answer.Plans {
+			if plan.IsAsPushed() {
+				files, chained = append(files, b.files[i]), chained || len(plan.Earlier) > 0
+			} else if len(plan.Ends) > 0 {
+				return nil, false
+			}
+		}
 	}
-	return p.hub.Plans(ctx, ask, sizes)
+	return files, chained
 }
 
 // CoverAll waits for the plans, and reports whether there are new weight files and each has a patch.

@@ -18,7 +18,7 @@ type byName struct {
 	planned atomic.Int64
 }
 
-func (h *byName) Plans(_ context.Context, ask pullpatch.Ask, _ []int64) (answer pullpatch.Answer, _ error) {
+func (h *byName) Plans(_ context.Context, ask pullpatch.Ask, _ []int64, _ int) (answer pullpatch.Answer, _ error) {
 	held := map[string]bool{}
 	for _, f := range ask.Held {
 		held[path.Base(f.Path)] = true
@@ -42,7 +42,7 @@ func TestEachOfManyFilesIsAskedForBesideItsBase(t *testing.T) {
 		files = append(files, &assemble.File{Name: fmt.Sprintf("step-2/%d.distcp", i), Size: folder.MinBaseSize})
 		local = append(local, folder.Base{Path: fmt.Sprintf("%s/step-1/%d.distcp", dir, ranks-1-i), ETag: fmt.Sprintf("%064x", i), Size: folder.MinBaseSize})
 	}
-	if !Ask(t.Context(), hub, pullpatch.Unasked{}, files, func() []folder.Base { return local }, dir).CoverAll() || hub.planned.Load() != ranks {
+	if !Ask(t.Context(), hub, pullpatch.Unasked{}, 1, files, func() []folder.Base { return local }, dir).CoverAll() || hub.planned.Load() != ranks {
 		t.Errorf("%d of %d files have a plan", hub.planned.Load(), ranks)
 	}
 }

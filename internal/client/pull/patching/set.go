@@ -6,12 +6,12 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"io"
+	"slices"
 	"sync"
 	"sync/atomic"
 
 	"granary/internal/client/pull/assemble"
 	"granary/internal/client/pull/parts"
-	"granary/internal/format/patch"
 	"granary/internal/format/pullpatch"
 )
 
@@ -22,10 +22,15 @@ var errNotHere = errors.New("this server does not have the patch")
 
 // piece is the patch for one range of a file.
 type piece struct {
-	file    string // its SHA-256
-	request patch.Request
+	pullpatch.Named
 	group   int               // files of one group are put together at the same time
 	stretch *assemble.Stretch // nil if this server does not need the piece
+}
+
+// part is the pieces that are fetched by one request.
+type part struct {
+	list   pullpatch.List
+	pieces []*piece
 
 	mu        sync.Mutex // locked while it is handed over
 	done      atomic.Bool
@@ -34,33 +39,35 @@ type piece struct {
 
 type section struct{ offset, length int64 }
 
-// set is the pieces of the patches from some bases to the files of a plain set. It implements parts.Set.
+// set is the pieces of one step, for some files. It implements parts.Patches.
 //
-// A piece is checked by the hub's signature, so it can go on to peers at once. It is applied when the hashing of its file
-// reaches it, and until then waits in the spool or in memory. If neither has room, it is applied as it arrives.
+// A piece is checked by the hub's signature, so it can go on to peers at once. Until a core applies it, it waits in memory or in
+// the spool. If neither has room, the request that has brought it waits too.
 type set struct {
 	*Fetcher
-	bases    bases
-	id       [32]byte
-	files    []string
-	signers  []ed25519.PublicKey
-	pieces   []*piece
-	inMemory atomic.Int64
-	spool    *spool
+	bases     bases
+	id        [32]byte
+	files     []string
+	signers   []ed25519.PublicKey
+	isEarlier bool
+	parts     []*part
+	spool     *spool
+	ended     <-chan struct{} // closed once the pull has given up on patches, or has them all
 }
 
-func (s *set) ID() [32]byte { return s.id }
-func (s *set) EndServing()  { s.spool.isServed.Store(false) }
+func (s *set) ID() [32]byte    { return s.id }
+func (s *set) EndServing()     { s.spool.isServed.Store(false) }
+func (s *set) IsEarlier() bool { return s.isEarlier }
 
 // Files lists the new files and the bases, all of which a peer's caller must be able to read.
 func (s *set) Files() []string { return s.files }
-func (s *set) Len() int        { return len(s.pieces) }
-func (s *set) Size(i int) int  { return pullpatch.MaxWireLen(s.pieces[i].request.Len()) }
-func (s *set) Has(i int) bool  { return s.pieces[i].spooledAt.Load() != nil && !s.spool.isClosed.Load() }
+func (s *set) Len() int        { return len(s.parts) }
+func (s *set) Size(i int) int  { return s.parts[i].list.MaxWireLen() }
+func (s *set) Has(i int) bool  { return s.parts[i].spooledAt.Load() != nil && !s.spool.isClosed.Load() }
 
 func (s *set) Wanted() (wanted []int) {
-	for i, p := range s.pieces {
-		if p.stretch != nil && !p.done.Load() {
+	for i, p := range s.parts {
+		if !p.done.Load() && slices.ContainsFunc(p.pieces, func(p *piece) bool { return p.stretch != nil }) {
 			wanted = append(wanted, i)
 		}
 	}
@@ -68,14 +75,14 @@ func (s *set) Wanted() (wanted []int) {
 }
 
 func (s *set) Read(i int, w io.Writer) error {
-	wire, err := s.readSpooled(s.pieces[i])
+	wire, err := s.readSpooled(s.parts[i])
 	if err == nil {
 		_, err = w.Write(wire)
 	}
 	return err
 }
 
-func (s *set) readSpooled(p *piece) ([]byte, error) {
+func (s *set) readSpooled(p *part) ([]byte, error) {
 	at := p.spooledAt.Load()
 	if at == nil {
 		return nil, errNotHere
@@ -86,57 +93,73 @@ func (s *set) readSpooled(p *piece) ([]byte, error) {
 	return wire, err
 }
 
-func (s *set) Put(i int, wire []byte) error {
-	p := s.pieces[i]
-	if !pullpatch.Verify(s.signers, p.file, p.request, wire) {
-		return parts.ErrWrong
-	}
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	if p.done.Load() {
-		return nil
-	}
-	err := s.handOver(p, wire)
-	p.done.Store(err == nil)
-	return err
-}
+func (s *set) Put(i int, wire []byte) error { return s.take(s.parts[i], bytes.Clone(wire)) }
 
 func (s *set) FromHub(ctx context.Context, i int) (int64, error) {
-	wire, err := s.Plans.hub.Patch(ctx, s.pieces[i].file, s.pieces[i].request)
+	p := s.parts[i]
+	wire, err := s.window.fetch(ctx, p.list.Len(), func() ([]byte, error) { return s.Plans.hub.Pieces(ctx, p.list) })
 	if err != nil {
 		return 0, err
 	}
-	return int64(len(wire)), s.Put(i, wire)
+	return int64(len(wire)), s.take(p, wire)
 }
 
-// handOver gives a checked piece to its file.
-func (s *set) handOver(p *piece, wire []byte) error {
-	bases, n := s.bases, int64(len(wire))
-	if s.Shared && s.saveForPeers(p, wire) {
-		p.stretch.Hold(bases.decoder(p.request, func() []byte {
-			saved, _ := s.readSpooled(p) // A failure shows in the file's SHA-256.
-			return saved
-		}))
-		return nil
+// take is Put, and may keep wire.
+func (s *set) take(p *part, wire []byte) error {
+	for n, signed := range p.list.Split(wire) {
+		if !pullpatch.Verify(s.signers, p.list[n].File, p.list[n].Request, signed) {
+			return parts.ErrWrong
+		}
 	}
-	if s.inMemory.Add(n) > mostInMemory {
-		s.inMemory.Add(-n)
-		return p.stretch.Write(bases.decoder(p.request, func() []byte { return wire }))
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if !p.done.Load() {
+		s.handOver(p, wire)
+		p.done.Store(true)
 	}
-	kept := bytes.Clone(wire)
-	p.stretch.Hold(bases.decoder(p.request, func() []byte {
-		s.inMemory.Add(-n)
-		return kept
-	}))
 	return nil
 }
 
-// saveForPeers writes a piece to the spool. If that fails or there is no room, peers get it from somebody else.
-func (s *set) saveForPeers(p *piece, wire []byte) bool {
+// handOver gives a checked part's pieces to their files.
+func (s *set) handOver(p *part, wire []byte) {
+	n, isSaved, mustWait := int64(len(wire)), s.Shared && s.saveForPeers(p, wire), false
+	load := func() [][]byte {
+		s.inMemory.Add(-n)
+		return p.list.Split(wire)
+	}
+	if s.inMemory.Add(n) > mostInMemory {
+		if mustWait = !isSaved; isSaved {
+			s.inMemory.Add(-n)
+			load = func() [][]byte {
+				saved, _ := s.readSpooled(p) // A failure shows in the file's SHA-256.
+				return p.list.Split(saved)
+			}
+		}
+	}
+	loadOnce := sync.OnceValue(load)
+	for i, piece := range p.pieces {
+		if piece.stretch == nil {
+			continue
+		}
+		applied := piece.stretch.Apply(s.bases.decoder(piece.Request, func() []byte { return loadOnce()[i] }))
+		if mustWait {
+			select {
+			case <-applied:
+			case <-s.ended:
+			}
+		}
+	}
+}
+
+// saveForPeers writes a part to the spool. If that fails or there is no room, peers get it from somebody else.
+func (s *set) saveForPeers(p *part, wire []byte) bool {
 	n := int64(len(wire))
+	if s.spooled.Add(n) > s.Spare {
+		return false
+	}
 	at := s.spool.size.Add(n) - n
 	spool, err := s.spool.file()
-	if err != nil || at+n > s.Spare {
+	if err != nil {
 		return false
 	}
 	if _, err = spool.WriteAt(wire, at); err == nil {

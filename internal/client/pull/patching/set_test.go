@@ -8,9 +8,9 @@ import (
 )
 
 func TestPatchesForPeersTakeOnlyTheRoomThatIsSpare(t *testing.T) {
-	s := &set{Fetcher: &Fetcher{Spare: 150}, spool: new(Spools).add(t.TempDir()), pieces: []*piece{{}, {}}}
+	s := &set{Fetcher: &Fetcher{Spare: 150}, spool: new(Spools).add(t.TempDir()), parts: []*part{{}, {}}}
 	for i, want := range []error{nil, errNotHere} {
-		s.saveForPeers(s.pieces[i], make([]byte, 100))
+		s.saveForPeers(s.parts[i], make([]byte, 100))
 		if err := s.Read(i, io.Discard); !errors.Is(err, want) {
 			t.Errorf("reading patch %d gave %v, want %v", i, err, want)
 		}
@@ -20,8 +20,8 @@ func TestPatchesForPeersTakeOnlyTheRoomThatIsSpare(t *testing.T) {
 func TestPatchesAreFreedOnceTheyAreNotServedOrTheirRoomIsNeeded(t *testing.T) {
 	var all Spools
 	saved := func() *set {
-		s := &set{Fetcher: &Fetcher{Spare: 100}, spool: all.add(t.TempDir()), pieces: []*piece{{}}}
-		s.saveForPeers(s.pieces[0], make([]byte, 100))
+		s := &set{Fetcher: &Fetcher{Spare: 100}, spool: all.add(t.TempDir()), parts: []*part{{}}}
+		s.saveForPeers(s.parts[0], make([]byte, 100))
 		return s
 	}
 	isFreed := func(s *set) bool { return !s.Has(0) && errors.Is(s.Read(0, io.Discard), os.ErrClosed) }

@@ -23,8 +23,10 @@ const (
 	MinSize = 1 << 20
 	// mostFiles bounds the descriptors that spares take.
 	mostFiles = 512
-	// life is how long a file may stay unchanged before its spare is given up, as the training has probably ended.
-	life = time.Hour
+	// Life is how long a file may stay unchanged before its spare is given up, as the training has probably ended.
+	Life = time.Hour
+	// Beside the spares, a pull needs room for its patches and small files. That is their size divided by marginShare.
+	marginShare = 16
 	// Between two looks at the room, sliceLen bytes are copied of each of filesAtOnce files.
 	sliceLen, filesAtOnce = 32 << 20, 4
 )
@@ -70,7 +72,7 @@ func (s *Stock) Follow(dir string, live []Original) {
 	for _, o := range live[:min(len(live), mostFiles)] {
 		p := before[o]
 		if p == nil {
-			p = &place{Original: o, until: time.Now().Add(life)}
+			p = &place{Original: o, until: time.Now().Add(Life)}
 		}
 		s.places = append(s.places, p)
 		delete(before, o)
@@ -80,8 +82,8 @@ func (s *Stock) Follow(dir string, live []Original) {
 	}
 }
 
-// Tend makes the spares that are lacking, if twice the size of them all will still be free afterwards. It gives up all of them
-// if less than their size is free. It should be called every few seconds, and never during a pull.
+// Tend makes the spares that are lacking, if the margin will still be free afterwards. The next pull would need their room anyway.
+// It gives up all of them if less than half of the margin is free. It should be called every few seconds, and never during a pull.
 func (s *Stock) Tend(ctx context.Context) {
 	s.closeGiven()
 	for ctx.Err() == nil {
@@ -100,10 +102,10 @@ func (s *Stock) Tend(ctx context.Context) {
 		if total == 0 {
 			return
 		}
-		if room := s.RoomIn(s.dir); room < total {
+		if room := s.RoomIn(s.dir); room < total/marginShare/2 {
 			s.GiveUp()
 			return
-		} else if lacking == 0 || room-lacking < 2*total {
+		} else if lacking == 0 || room-lacking < total/marginShare {
 			return
 		}
 		_ = parallel.For(ctx, len(unfinished), filesAtOnce, func(_ context.Context, i int) error {

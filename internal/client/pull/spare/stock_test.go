@@ -89,18 +89,19 @@ func TestADraftThatNoSpareFitsGetsTheirRoom(t *testing.T) {
 	}
 }
 
-func TestSparesNeedPlentyOfRoomAndARecentChange(t *testing.T) {
+func TestSparesNeedRoomAndARecentChange(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := newServer(t)
 		frozen, _ := s.write("a.bin", 0, MinSize)
-		for _, c := range []struct{ room, taken int64 }{{3*MinSize - 1, 0}, {3 * MinSize, MinSize}, {2 * MinSize, MinSize}, {2*MinSize - 1, 0}, {1 << 40, MinSize}} {
+		const margin = MinSize / marginShare
+		for _, c := range []struct{ room, taken int64 }{{MinSize + margin - 1, 0}, {MinSize + margin, MinSize}, {MinSize + margin/2, MinSize}, {MinSize + margin/2 - 1, 0}, {1 << 40, MinSize}} {
 			s.room = c.room
 			s.follow(t.Context(), frozen)
 			if s.taken() != c.taken {
 				t.Errorf("%+v: spares take %d", c, s.taken())
 			}
 		}
-		time.Sleep(life)
+		time.Sleep(Life)
 		trained, _ := s.write("b.bin", 1, 2*MinSize)
 		short, _ := s.write("c.bin", 2, MinSize)
 		must.Do(os.Truncate(short.Path, 1))

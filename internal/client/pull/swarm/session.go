@@ -51,7 +51,9 @@ func newSession(n *Node, set parts.Set) *session {
 		ended: make(chan struct{}), answered: make(chan struct{}), events: make(chan func(time.Time)),
 		plan: plan.New(set.Len(), rand.Uint64()), links: map[*plan.Source]*link{}, fetches: map[*plan.Fetch]context.CancelFunc{}}
 	s.ctx, s.stop = context.WithCancelCause(context.Background())
-	_, s.plan.SmallParts = set.(parts.Patches)
+	if patches, ok := set.(parts.Patches); ok {
+		s.plan.SmallParts, s.plan.IsBehind = true, patches.IsEarlier()
+	}
 	s.offers.listed = make([]bool, set.Len())
 	return s
 }
@@ -74,7 +76,7 @@ func (s *session) want(wanted []int) <-chan struct{} {
 	filled := make(chan struct{})
 	s.post(func(now time.Time) {
 		s.plan.Want(now, wanted)
-		if orders, ok := s.node.fleet.Load().inheritance(); ok && !s.hasBegun {
+		if orders, ok := s.node.fleet.Load().inheritance(); ok && !s.hasBegun && !s.plan.IsBehind {
 			s.plan.Inherit(orders)
 		}
 		s.filled, s.awaitingCopy, s.hasBegun = filled, nil, true

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"granary/internal/client/pull/parts"
 	"granary/internal/format/peering"
 )
 
@@ -17,7 +18,7 @@ const (
 	// peersAtOnce is enough requests to fill a link. More would make every hop slower.
 	peersAtOnce = 10
 	// smallPartsAtOnce is how many small parts a server asks of the hub at a time, however few stripes it has.
-	smallPartsAtOnce = 16
+	smallPartsAtOnce = parts.MostPatchesAtOnce
 	// window is how many of the next parts that a source has are compared to find the rarest. It is small so that parts
 	// arrive roughly in order, and a file can be hashed while it is still in memory.
 	window = 64
@@ -213,7 +214,7 @@ func (p *Plan) hubAtOnce(stripes peering.Stripes) int {
 	switch {
 	case !p.SmallParts:
 		return max(min(2+p.fromHub, bits.OnesCount16(uint16(stripes))), 2)
-	case p.inherited:
+	case p.inherited || p.IsBehind:
 		return smallPartsAtOnce
 	}
 	return min(2+p.fromHub, smallPartsAtOnce)

@@ -83,6 +83,8 @@ type avoided struct {
 type Plan struct {
 	// SmallParts says that a part takes the hub less time to send than a request takes to reach it.
 	SmallParts bool
+	// IsBehind says that the other servers have taken these parts earlier, so no crowd is about to join.
+	IsBehind bool
 
 	rng     *rand.Rand
 	wanted  bitset
