@@ -46,7 +46,8 @@ func (f peerFlags) join(p *pull.Puller, follows bool) (*swarm.Node, error) {
 	}
 	cfg := swarm.Config{Hub: p.Hub, Listener: listener, Dial: new(net.Dialer).DialContext, Rack: f.Rack, Site: f.Site, Linger: f.Linger, Say: p.Say}
 	if follows {
-		cfg.Fleet = fmt.Sprintf("%q %q %q", p.Revision, p.Include, p.Exclude)
+		// A member counts on the others to fetch the same parts, so the name also says how a step is cut into those.
+		cfg.Fleet = fmt.Sprintf("records %q %q %q", p.Revision, p.Include, p.Exclude)
 	}
 	node := swarm.New(cfg)
 	p.Fetcher, p.Hold = func(string) parts.Fetcher { return node }, node.Hold

@@ -162,8 +162,14 @@ func (f *follower) switchTo(ctx context.Context, seen progress.Head, preview *hu
 	stillWanted := func(pulling, now progress.Head) bool {
 		return !now.Withdraws(pulling) && (now.Commit == pulling.Commit || !now.Tag || mustFinish)
 	}
-	confirm := func(ctx context.Context, pulled progress.Head) error { return f.confirm(ctx, pulled, stillWanted) }
+	last := &lastLook{ask: f.head}
+	confirm := func(ctx context.Context, pulled progress.Head) error {
+		return f.confirm(ctx, last, pulled, stillWanted)
+	}
 	j := job{commit: seen.Commit, serial: seen.Serial, tag: seen.Tag, reporter: f.reporter, earlier: f.reload, beforeSwitch: confirm, giveUpPrepared: f.forgetPrepared}
+	if !seen.Tag { // A release is withdrawn to stop it, so its last look comes last of all.
+		j.nearlyDone = func() { last.begin(ctx) }
+	}
 	if preview != nil && f.live != nil && f.recall(seen.Commit) == nil {
 		j.guess = &guess{standing{seen, f.live.Line, f.live.repoID}, preview}
 	}
@@ -280,8 +286,8 @@ func (f *follower) run(ctx context.Context, j job, stillWanted func(began, now p
 
 // confirm is the last step before a switch. It asks the hub once more, since the watch may have been cut off from it.
 // It then stops the reload of the live commit, if that is still running.
-func (f *follower) confirm(ctx context.Context, pulled progress.Head, stillWanted func(pulled, now progress.Head) bool) error {
-	now, err := f.head(ctx)
+func (f *follower) confirm(ctx context.Context, last *lastLook, pulled progress.Head, stillWanted func(pulled, now progress.Head) bool) error {
+	now, err := last.answer(ctx)
 	if err != nil {
 		return err
 	} else if !stillWanted(pulled, now) {

@@ -6,11 +6,13 @@ import (
 	"context"
 	"path/filepath"
 	"slices"
+	"sync"
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
 	"granary/internal/client/pull/assemble"
+	"granary/internal/client/pull/folder"
 	"granary/internal/client/pull/parts"
 	"granary/internal/client/pull/patching"
 	"granary/internal/format/pullpatch"
@@ -21,17 +23,27 @@ import (
 // makeLarge makes and checks the files. It calls planned once it knows that the disk has room for all the targets.
 func (try *pullTry) makeLarge(ctx context.Context, files []*assemble.File, planned func()) error {
 	plans := try.askForPlans(ctx, files, try.lookups.preview().Plans, pullpatch.MostSteps)
-	try.takeSpares(files)
-	if patched, chained := plans.AsPushed(); len(patched) > 0 && !slices.ContainsFunc(patched, (*assemble.File).HasEarlierDraft) {
-		// If room is short, recipes may show that local files can share their blocks.
-		if spare, err := try.folder.CheckRoom(try.rev, try.targets, 0); err == nil {
-			planned()
-			try.wasPatched, try.parts = true, &servedParts{load: func(ctx context.Context) (*assemble.Set, error) { return try.partsForPeers(ctx, files) }}
-			if err := try.makeAsPushed(ctx, files, patched, plans, spare); err != nil {
-				return err
-			}
-			return try.mendPatched(ctx, patched, chained, spare)
+	room := sync.OnceValues(func() (int64, error) {
+		// A follower that has been cut off hears old news first, and must not spend its spares on that.
+		if err := try.checkGuess(); err != nil {
+			return 0, err
 		}
+		try.takeSpares(files)
+		spare, err := try.folder.CheckRoom(try.rev, try.targets, 0)
+		if err == nil {
+			planned()
+		}
+		return spare, err
+	})
+	patched, chained := plans.AsPushed()
+	if len(patched) == 0 || slices.ContainsFunc(patched, (*assemble.File).HasEarlierDraft) {
+		try.takeSpares(files)
+	} else if err := try.makeAsPushed(ctx, files, patched, plans, room); err == nil {
+		try.wasPatched, try.parts = true, &servedParts{load: func(ctx context.Context) (*assemble.Set, error) { return try.partsForPeers(ctx, files) }}
+		spare, _ := room()
+		return try.mendPatched(ctx, patched, chained, spare)
+	} else if _, refusal := room(); folder.Shortfall(refusal) == 0 { // If room is short, recipes may show that files can share blocks.
+		return err
 	}
 	set, err := try.planParts(ctx, files, plans)
 	if err != nil {
@@ -54,10 +66,13 @@ func (try *pullTry) askForPlans(ctx context.Context, files []*assemble.File, una
 
 // makeAsPushed applies the plans to the patched files, and meanwhile makes the others. Only those of them that have changed need
 // their recipes.
-func (try *pullTry) makeAsPushed(ctx context.Context, files, patched []*assemble.File, plans *patching.Plans, spare int64) error {
+func (try *pullTry) makeAsPushed(ctx context.Context, files, patched []*assemble.File, plans *patching.Plans, room func() (int64, error)) error {
 	both, ctx := errgroup.WithContext(ctx)
-	both.Go(func() error { return try.patch(ctx, assemble.NewPatching(&try.progress.Done), plans, spare) })
+	both.Go(func() error { return try.patch(ctx, assemble.NewPatching(&try.progress.Done), plans, room) })
 	both.Go(func() error {
+		if _, err := room(); err != nil {
+			return err
+		}
 		others := slices.DeleteFunc(slices.Clone(files), func(f *assemble.File) bool { return slices.Contains(patched, f) })
 		if err := parallel.For(ctx, len(others), sha256lanes.MostLanes, func(ctx context.Context, i int) error {
 			err := others[i].CheckInPlace(ctx)
@@ -117,7 +132,7 @@ func (try *pullTry) planParts(ctx context.Context, files []*assemble.File, plans
 func (try *pullTry) fill(ctx context.Context, set *assemble.Set, plans *patching.Plans, spare int64) error {
 	defer func() { try.local.Add(set.Local()) }()
 	if len(set.Wanted()) > 0 {
-		if err := try.patch(ctx, set.Patching(), plans, spare); err != nil {
+		if err := try.patch(ctx, set.Patching(), plans, func() (int64, error) { return spare, nil }); err != nil {
 			return err
 		}
 	}
@@ -126,8 +141,9 @@ func (try *pullTry) fill(ctx context.Context, set *assemble.Set, plans *patching
 	return err
 }
 
-func (try *pullTry) patch(ctx context.Context, into *assemble.Patching, plans *patching.Plans, spare int64) error {
-	f := &patching.Fetcher{Plans: plans, Next: try.fetcher(), Shared: try.Fetcher != nil && !try.job.filledTheDisk, Spools: &try.spools, Spare: spare, Say: try.Say}
+func (try *pullTry) patch(ctx context.Context, into *assemble.Patching, plans *patching.Plans, room func() (int64, error)) error {
+	f := &patching.Fetcher{Plans: plans, Next: try.fetcher(), Shared: try.Fetcher != nil && !try.job.filledTheDisk, Spools: &try.spools,
+		Ready: room, Fetched: try.job.nearlyDone, Say: try.Say}
 	received, err := f.Fetch(ctx, into)
 	try.peers.Add(received.Peers)
 	return err

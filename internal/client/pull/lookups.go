@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"time"
 
 	"granary/internal/client/hubapi"
 	"granary/internal/client/hubcall"
@@ -113,3 +114,26 @@ type lookedUp struct {
 }
 
 func (h lookedUp) RepoID(context.Context, string) (string, error) { return h.lookups.repoID() }
+
+// earliestLook is how long before a pull's files are checked its last look at the hub may begin. That is about a far server's
+// round trip, by which any answer is old before the switch.
+const earliestLook = 200 * time.Millisecond
+
+// lastLook is the lookup before a switch. It may begin while the last pieces are applied.
+type lastLook struct {
+	ask   func(context.Context) (progress.Head, error)
+	began time.Time
+	early func() (progress.Head, error)
+}
+
+func (l *lastLook) begin(ctx context.Context) {
+	l.began, l.early = time.Now(), ahead(true, func() (progress.Head, error) { return l.ask(ctx) })
+}
+
+// answer asks anew, unless a lookup has just begun.
+func (l *lastLook) answer(ctx context.Context) (progress.Head, error) {
+	if time.Since(l.began) < earliestLook {
+		return l.early()
+	}
+	return l.ask(ctx)
+}

@@ -138,6 +138,8 @@ type job struct {
 	earlier *reload
 	// beforeSwitch, if set, is given resolve's result once every file has been checked, and can call the switch off.
 	beforeSwitch func(context.Context, progress.Head) error
+	// nearlyDone, if set, is called when the last piece of a patch has come.
+	nearlyDone func()
 	// giveUpPrepared, if set, lets the job have the room of a prepared commit. It reports whether there was one.
 	giveUpPrepared func() bool
 	// filledTheDisk says that a try ran out of room although the disk seemed to have enough. Later ones save no patches for peers.

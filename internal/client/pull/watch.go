@@ -107,7 +107,7 @@ func (w *watch) run(ctx context.Context, p *Puller) {
 func (p *Puller) wishAfter(known progress.Head) *pullpatch.Wish {
 	wish, last := &pullpatch.Wish{Include: p.Include, Exclude: p.Exclude}, p.followed.Load()
 	// A prepared commit is the likeliest to come next, and needs no preview.
-	if known.Prepared != "" || last == nil || len(last.All) > pullpatch.MostPreviewed || len(wish.Query()) > pullpatch.MaxWishLen {
+	if known.Prepared != "" || last != nil && len(last.All) > pullpatch.MostPreviewed || len(wish.Query()) > pullpatch.MaxWishLen {
 		return nil
 	}
 	return wish

@@ -18,12 +18,12 @@ func somePlan() Plan {
 		segments = append(segments, patch.Segment{Offset: 100 * i, Len: 90, Kind: patch.BFloat16, Lead: 1, Base: "a", BaseOffset: 7 * i})
 	}
 	segments = append(segments, patch.Segment{Offset: 1 << 20, Len: size - 1<<20, Base: "b"})
-	return Plan{segments, Cut(segments, size, patch.MaxPieceLen), patch.Request(segments[:2]), "12ab"}
+	return Plan{Segments: segments, Ends: Cut(segments, size, patch.MaxPieceLen), Sample: patch.Request(segments[:2]), SampleSum: "12ab"}
 }
 
 func TestAPlanSurvivesTheWireAndItsPiecesCoverTheFile(t *testing.T) {
 	public, _, _ := ed25519.GenerateKey(nil)
-	want := Answer{[]ed25519.PublicKey{public}, []Plan{{}, somePlan()}}
+	want := Answer{Signers: []ed25519.PublicKey{public}, Plans: []Plan{{}, somePlan()}}
 	wire := AppendSigners(nil, want.Signers)
 	for _, p := range want.Plans {
 		wire = append(wire, p.Marshal()...)
@@ -43,6 +43,20 @@ func TestAPlanSurvivesTheWireAndItsPiecesCoverTheFile(t *testing.T) {
 	}
 	if at != size {
 		t.Errorf("the pieces have %d bytes", at)
+	}
+}
+
+func TestTheLongFormHasPassesAndEarlierSteps(t *testing.T) {
+	public, _, _ := ed25519.GenerateKey(nil)
+	chain := somePlan()
+	chain.Earlier = []Step{{"first", somePlan()}, {"second", Plan{Ends: []int64{size}}}}
+	want := Answer{[]ed25519.PublicKey{public}, "a,b", true, []Plan{chain}}
+	if got, err := ParseAnswer(append(want.Start(), chain.MarshalWithEarlier()...), []int64{size}); err != nil || !reflect.DeepEqual(got, want) {
+		t.Errorf("the answer has changed (%v)", err)
+	}
+	chain.Earlier = make([]Step, MostSteps)
+	if _, err := ParseAnswer(append(want.Start(), chain.MarshalWithEarlier()...), []int64{size}); err == nil {
+		t.Error("too many steps were accepted")
 	}
 }
 
@@ -69,13 +83,14 @@ func TestASignatureHoldsForOnePieceOnly(t *testing.T) {
 }
 
 func FuzzAnswer(f *testing.F) {
-	f.Add(append([]byte{0}, Plan{Segments: patch.Plan{{Len: 9, Base: "a"}}, Ends: []int64{4, 9}}.Marshal()...))
+	f.Add(append(Answer{}.Start(), Plan{Segments: patch.Plan{{Len: 9, Base: "a"}}, Ends: []int64{4, 9}}.MarshalWithEarlier()...))
 	f.Fuzz(func(t *testing.T, wire []byte) {
 		NextBlock(Blocks(wire))
+		make(List, 3).Split(wire)
 		a, _ := ParseAnswer(wire, []int64{size})
 		for _, p := range a.Plans {
 			for _, r := range p.Pieces() {
-				if r.Len() == 0 || r.Len() > patch.MaxPieceLen || r[len(r)-1].End() > size {
+				if r.Len() == 0 || r.Len() > patch.MaxRecordLen || r[len(r)-1].End() > size {
 					t.Fatalf("the piece %v was accepted", r)
 				}
 			}

@@ -51,7 +51,7 @@ func (f *File) CheckInPlace(ctx context.Context) (err error) {
 // HasEarlierDraft reports whether an earlier pull has left a draft, which only a Set can tell the right parts of.
 func (f *File) HasEarlierDraft() bool {
 	info, err := f.Root.Stat(f.Draft)
-	return err == nil && info.Size() > 0 && f.Spare == nil
+	return err == nil && info.Size() > 0
 }
 
 // ForgetPatches readies a file that NewPatching has failed to give for a Set, which will take its draft for an earlier pull's.

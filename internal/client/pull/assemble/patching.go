@@ -63,7 +63,7 @@ type Step struct {
 
 // Expect says that patches can give a file by these steps, each of which changes what the one before has left in the draft. It
 // returns a Stretch for each range that is needed, and nil for the others.
-func (p *Patching) Expect(target *File, steps []Step) ([][]*Stretch, error) {
+func (p *Patching) Expect(target *File, steps []Step) [][]*Stretch {
 	f, stretches := &patchedFile{File: target, patching: p}, make([][]*Stretch, len(steps))
 	needsAny := p.needs(target, Range{0, target.Size})
 	for n, step := range steps {
@@ -80,12 +80,10 @@ func (p *Patching) Expect(target *File, steps []Step) ([][]*Stretch, error) {
 			stretches[n][i] = s
 		}
 	}
-	if !needsAny {
-		return stretches, nil
+	if needsAny {
+		f.final, p.files = stretches[len(steps)-1], append(p.files, f)
 	}
-	f.final, p.files = stretches[len(steps)-1], append(p.files, f)
-	_, err := target.createDraft()
-	return stretches, err
+	return stretches
 }
 
 func overlapping(all []*Stretch, r Range) []*Stretch {
@@ -94,10 +92,14 @@ func overlapping(all []*Stretch, r Range) []*Stretch {
 }
 
 // Run calls fetch, which must Apply each stretch unless it reports false. Run returns once those have been applied, and the files
-// that they have given whole have been checked: see File.IsChecked. Its errors are those of the disk.
-func (p *Patching) Run(ctx context.Context, fetch func(context.Context) (gaveAll bool)) error {
+// that they have given whole have been checked: see File.IsChecked. Its errors are those of the disk and of ready.
+//
+// ready is called beside fetch. The files are not touched until it has succeeded, so it may give them their spares.
+func (p *Patching) Run(ctx context.Context, ready func() error, fetch func(context.Context) (gaveAll bool)) error {
 	p.work, p.ctx = errgroup.WithContext(ctx)
-	p.cores, p.failed = semaphore.NewWeighted(int64(runtime.GOMAXPROCS(0))), make(chan struct{})
+	cores := int64(runtime.GOMAXPROCS(0))
+	p.cores, p.failed = semaphore.NewWeighted(cores), make(chan struct{})
+	p.cores.TryAcquire(cores) // until there are drafts
 	p.work.Go(func() error {
 		if !fetch(p.ctx) {
 			close(p.failed)
@@ -105,6 +107,16 @@ func (p *Patching) Run(ctx context.Context, fetch func(context.Context) (gaveAll
 		return nil
 	})
 	p.work.Go(func() error {
+		if err := ready(); err != nil {
+			return err
+		}
+		if err := parallel.For(p.ctx, len(p.files), filesAtOnce, func(_ context.Context, i int) error {
+			_, err := p.files[i].createDraft()
+			return err
+		}); err != nil {
+			return err
+		}
+		p.cores.Release(cores)
 		return parallel.For(p.ctx, len(p.files), hashedAtOnce(), func(ctx context.Context, i int) (err error) {
 			if f := p.files[i]; f.isCovered() {
 				if f.checked, err = f.verify(ctx, f.join); errors.Is(err, errNotGiven) {

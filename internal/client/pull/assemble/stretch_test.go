@@ -11,7 +11,6 @@ import (
 	"slices"
 	"sync/atomic"
 	"testing"
-	"time"
 
 	"granary/internal/client/pull/parts"
 	"granary/internal/client/pull/spare"
@@ -60,6 +59,8 @@ func blocksOf(data []byte, blockLen int, at int64, file *sha256lanes.Waypoints) 
 	}
 }
 
+func isReady() error { return nil }
+
 // someSteps cuts each of some steps differently.
 func someSteps(rng *rand.Rand, n int, size int64) (steps []Step) {
 	for range n {
@@ -97,8 +98,8 @@ func TestAnyStretchesGiveTheFile(t *testing.T) {
 				waypoints = sha256lanes.New().AddWithWaypoints(invert(bytes.Clone(want)))
 			}
 			patching := s.Patching()
-			stretches := slices.Concat(must.Get(patching.Expect(f, someSteps(rng, 1+int(seed&2), f.Size)))...)
-			must.Do(patching.Run(t.Context(), func(context.Context) (gaveAll bool) {
+			stretches := slices.Concat(patching.Expect(f, someSteps(rng, 1+int(seed&2), f.Size))...)
+			must.Do(patching.Run(t.Context(), isReady, func(context.Context) (gaveAll bool) {
 				gaveAll = true
 				for _, i := range rng.Perm(len(stretches)) {
 					stretch, way, blockLen := stretches[i], rng.IntN(8), 8<<10+rng.IntN(1<<20)
@@ -148,8 +149,8 @@ func TestAWaypointHidesNoWrongByteBeforeIt(t *testing.T) {
 		_, f := setFor(t, hub, want, r)
 		given, patching := bytes.Clone(want), NewPatching(new(atomic.Int64))
 		given[wrongAt]++
-		stretches := must.Get(patching.Expect(f, []Step{{f.SHA256, []Range{{0, cut}, {cut, f.Size}}}}))[0]
-		must.Do(patching.Run(t.Context(), func(context.Context) bool {
+		stretches := patching.Expect(f, []Step{{f.SHA256, []Range{{0, cut}, {cut, f.Size}}}})[0]
+		must.Do(patching.Run(t.Context(), isReady, func(context.Context) bool {
 			for _, s := range stretches {
 				s.Apply(blocksOf(given[s.From:s.To], 640<<10, s.From, waypoints))
 			}
@@ -187,8 +188,8 @@ func TestASpareThatIsCutShortWhileItIsPatchedIsFetchedAgain(t *testing.T) {
 		s, f := setFor(t, hub, want, r, func(f *File) { giveSpare(t, f, want) })
 		next, blocks := blocksOf(want, 1<<20, 0, sha256lanes.New().AddWithWaypoints(want)), 0
 		patching := s.Patching()
-		whole := must.Get(patching.Expect(f, []Step{{f.SHA256, []Range{{0, f.Size}}}}))[0][0]
-		must.Do(patching.Run(t.Context(), func(context.Context) bool {
+		whole := patching.Expect(f, []Step{{f.SHA256, []Range{{0, f.Size}}}})[0][0]
+		must.Do(patching.Run(t.Context(), isReady, func(context.Context) bool {
 			whole.Apply(func() (int, Fill) {
 				blocks++
 				if blocks == 1+cutAt {

@@ -32,16 +32,17 @@ type Fetcher struct {
 	Next   parts.Fetcher
 	Shared bool // Next serves peers, so pieces are saved for them
 	Spools *Spools
-	// Spare is how many bytes of the disk the saved pieces may take.
-	Spare int64
-	Say   func(message string)
+	// Ready is as in assemble.Patching.Run, and may be called again. It returns how many bytes of the disk the saved pieces may take.
+	Ready   func() (spare int64, _ error)
+	Fetched func() // if set, is called once all the pieces have come
+	Say     func(message string)
 
 	window            *window
 	spooled, inMemory atomic.Int64
 }
 
 // Fetch fetches and applies the pieces that are needed. If the hub or the peers fail, it says so and leaves the rest undone. Its
-// errors are those of the disk.
+// errors are those of the disk and of Ready.
 func (f *Fetcher) Fetch(ctx context.Context, into *assemble.Patching) (total parts.Received, _ error) {
 	f.window = newWindow()
 	var sets []*set
@@ -51,14 +52,14 @@ func (f *Fetcher) Fetch(ctx context.Context, into *assemble.Patching) (total par
 			f.giveUp(ctx, err)
 			continue
 		}
-		more, err := f.newSets(b, answer, into)
-		if err != nil {
-			return total, err
-		}
-		sets = append(sets, more...)
+		sets = append(sets, f.newSets(b, answer, into)...)
 	}
 	var mu sync.Mutex
-	err := into.Run(ctx, func(ctx context.Context) bool {
+	ready := func() error {
+		_, err := f.Ready()
+		return err
+	}
+	err := into.Run(ctx, ready, func(ctx context.Context) bool {
 		// A piece may wait for one of an earlier step, whose set is earlier in the list and so has begun.
 		err := parallel.For(ctx, len(sets), pullpatch.MostSteps, func(ctx context.Context, i int) error {
 			sets[i].ended = ctx.Done()
@@ -70,6 +71,8 @@ func (f *Fetcher) Fetch(ctx context.Context, into *assemble.Patching) (total par
 		})
 		if err != nil {
 			f.giveUp(ctx, err)
+		} else if len(sets) > 0 && f.Fetched != nil {
+			f.Fetched()
 		}
 		return err == nil
 	})
@@ -83,7 +86,7 @@ func (f *Fetcher) giveUp(ctx context.Context, err error) {
 }
 
 // newSets returns the sets that have a piece which is needed: one for each step, the oldest first.
-func (f *Fetcher) newSets(b *batch, answer pullpatch.Answer, into *assemble.Patching) (sets []*set, _ error) {
+func (f *Fetcher) newSets(b *batch, answer pullpatch.Answer, into *assemble.Patching) (sets []*set) {
 	var byAge [pullpatch.MostSteps][]*piece // the last step's first
 	for i, plan := range answer.Plans {
 		if len(plan.Ends) == 0 {
@@ -101,10 +104,7 @@ func (f *Fetcher) newSets(b *batch, answer pullpatch.Answer, into *assemble.Patc
 			expected[n] = assemble.Step{SHA256: step.SHA256, Ranges: rangesOf(pieces[n])}
 		}
 		if b.bases.fit(plan) {
-			stretches, err := into.Expect(b.files[i], expected)
-			if err != nil {
-				return nil, err
-			}
+			stretches := into.Expect(b.files[i], expected)
 			for n := range steps {
 				for k, p := range pieces[n] {
 					p.stretch = stretches[n][k]
@@ -123,7 +123,7 @@ func (f *Fetcher) newSets(b *batch, answer pullpatch.Answer, into *assemble.Patc
 			sets = append(sets, s)
 		}
 	}
-	return sets, nil
+	return sets
 }
 
 func rangesOf(pieces []*piece) (ranges []assemble.Range) {

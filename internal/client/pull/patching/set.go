@@ -154,7 +154,7 @@ func (s *set) handOver(p *part, wire []byte) {
 // saveForPeers writes a part to the spool. If that fails or there is no room, peers get it from somebody else.
 func (s *set) saveForPeers(p *part, wire []byte) bool {
 	n := int64(len(wire))
-	if s.spooled.Add(n) > s.Spare {
+	if spare, err := s.Ready(); err != nil || s.spooled.Add(n) > spare {
 		return false
 	}
 	at := s.spool.size.Add(n) - n

@@ -7,8 +7,10 @@ import (
 	"testing"
 )
 
+func withSpare(n int64) *Fetcher { return &Fetcher{Ready: func() (int64, error) { return n, nil }} }
+
 func TestPatchesForPeersTakeOnlyTheRoomThatIsSpare(t *testing.T) {
-	s := &set{Fetcher: &Fetcher{Spare: 150}, spool: new(Spools).add(t.TempDir()), parts: []*part{{}, {}}}
+	s := &set{Fetcher: withSpare(150), spool: new(Spools).add(t.TempDir()), parts: []*part{{}, {}}}
 	for i, want := range []error{nil, errNotHere} {
 		s.saveForPeers(s.parts[i], make([]byte, 100))
 		if err := s.Read(i, io.Discard); !errors.Is(err, want) {
@@ -20,7 +22,7 @@ func TestPatchesForPeersTakeOnlyTheRoomThatIsSpare(t *testing.T) {
 func TestPatchesAreFreedOnceTheyAreNotServedOrTheirRoomIsNeeded(t *testing.T) {
 	var all Spools
 	saved := func() *set {
-		s := &set{Fetcher: &Fetcher{Spare: 100}, spool: all.add(t.TempDir()), parts: []*part{{}}}
+		s := &set{Fetcher: withSpare(100), spool: all.add(t.TempDir()), parts: []*part{{}}}
 		s.saveForPeers(s.parts[0], make([]byte, 100))
 		return s
 	}

@@ -19,8 +19,6 @@ import (
 )
 
 const (
-	// fleetPrefix changes whenever the sets of a step do, since a member counts on the others to fetch the same parts.
-	fleetPrefix = "fleet 2 "
 	// greetEvery is the least time between two greetings of one source. With the longest gap between announces, it is
 	// less than idleTime.
 	greetEvery = idleTime / 4
@@ -44,7 +42,7 @@ type fleet struct {
 }
 
 func joinFleet(n *Node) *fleet {
-	f := &fleet{membership: membership{node: n, id: sha256.Sum256([]byte(fleetPrefix + n.cfg.Fleet))},
+	f := &fleet{membership: membership{node: n, id: sha256.Sum256([]byte("fleet " + n.cfg.Fleet))},
 		avoided: must.Get(lru.New[peering.Key, time.Time](peering.MaxListed))}
 	ctx, cancel := context.WithCancel(context.Background())
 	var running sync.WaitGroup
