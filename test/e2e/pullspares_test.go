@@ -12,11 +12,12 @@ import (
 	"granary/test/cluster"
 )
 
-// spares returns the follower's open files that have no name, and this size.
+// spares returns the follower's open files that have no name, and all the pages of this size.
 func (f *followingServer) spares(size int64) (found []os.FileInfo) {
 	open, _ := filepath.Glob(fmt.Sprintf("/proc/%d/fd/*", f.cmd.Process.Pid))
 	for _, name := range open {
-		if info, err := os.Stat(name); err == nil && info.Size() == size && info.Sys().(*syscall.Stat_t).Nlink == 0 {
+		if info, err := os.Stat(name); err == nil && info.Size() == size && info.Sys().(*syscall.Stat_t).Nlink == 0 &&
+			info.Sys().(*syscall.Stat_t).Blocks*512 >= size {
 			found = append(found, info)
 		}
 	}
@@ -64,7 +65,9 @@ func TestAFollowerInMemoryPatchesASpareAndNeverTheLiveFile(t *testing.T) {
 	must(t, server.cmd.Process.Signal(syscall.SIGSTOP)) // or it might look before the time is back
 	flipByte(t, live, mib)
 	must(t, server.cmd.Process.Signal(syscall.SIGCONT))
-	must(t, os.WriteFile(filepath.Join(disk, "filler"), make([]byte, 16*mib-160<<10), 0o600))
+	var room syscall.Statfs_t
+	must(t, syscall.Statfs(disk, &room))
+	must(t, os.WriteFile(filepath.Join(disk, "filler"), make([]byte, int64(room.Bavail)*room.Bsize-first.size()/64), 0o600))
 	awaitSpares(0)
 	must(t, os.Remove(filepath.Join(disk, "filler")))
 	awaitSpares(1)

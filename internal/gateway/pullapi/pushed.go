@@ -45,6 +45,8 @@ func (p *patcher) planAsPushed(ctx context.Context, how planning, target files.L
 		}
 	}
 	var ends []int64
+	var used int64
+	defer func() { memory.Done(ctx, used) }() // One request may plan hundreds of files, each in several steps.
 	if err := p.pushed.Outline(ctx, how.repo, target, func(r patch.Request, share float64) error {
 		if r = patch.Request(pairing(r)); slices.ContainsFunc(r, isUnusable) {
 			return nil
@@ -59,8 +61,13 @@ func (p *patcher) planAsPushed(ctx context.Context, how planning, target files.L
 			}
 		}
 		ends, covered, coded = append(ends, at), covered+int64(r.Len()), coded+int64(share*float64(r.Len()))
-		const perSegment = 128
-		return memory.Use(ctx, int64(perSegment*len(r)))
+		const perSegment, perEnd = 128, 16
+		more := int64(perSegment*len(plan.Segments)+perEnd*len(ends)) - used
+		err := memory.Use(ctx, more)
+		if err == nil {
+			used += more
+		}
+		return err
 	}); err != nil || 2*covered <= target.Size || 2*coded > covered {
 		return pullpatch.Plan{}, 0, err
 	}
