@@ -261,5 +261,12 @@ const (
 	ExceptionsIgnoreCase = V7
 )
 
-// PiecesAreRecords lets a pull ask for a whole bundle's patch at once, and for lists of small pieces: see package pullpatch.
-const PiecesAreRecords = V8
+// What version 8 changed.
+const (
+	// StagersKeepTheFeed lets nodes call the routes of package feed.
+	StagersKeepTheFeed = V8
+	// PiecesAreRecords lets a pull ask for a whole bundle's patch at once, and for lists of small pieces: see package pullpatch.
+	PiecesAreRecords = V8
+	// PatchesHaveReceipts lets a gateway ask stagers what they have hashed of pushed patches: see stager/hashrelay/receipt.go.
+	PatchesHaveReceipts = V8
+)
