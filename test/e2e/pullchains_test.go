@@ -51,10 +51,6 @@ func (c *routeCounts) expect(t *testing.T, want map[string]int) {
 	}
 }
 
-func patchesCoded(t *testing.T, c *cluster.Cluster) float64 {
-	return metric(t, c.Nodes("gateway"), "granary_gateway_patches_made_total")
-}
-
 func TestAServerThatIsBehindAppliesTheTrainersPatchesInTurn(t *testing.T) {
 	c := start(t, trustLoopback)
 	step := stepper(t, c)
