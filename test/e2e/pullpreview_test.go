@@ -54,7 +54,7 @@ func stepper(t *testing.T, c *cluster.Cluster) func() contents {
 	}
 }
 
-func TestAStepComesWithItsListingRecipesAndPlans(t *testing.T) {
+func TestAStepComesWithItsListingAndPlans(t *testing.T) {
 	c := start(t)
 	step := stepper(t, c)
 	var seen watched

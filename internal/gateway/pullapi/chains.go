@@ -3,7 +3,9 @@ package pullapi
 // This file chooses a file's plan. A server that has missed some steps gets the trainer's patch for each, and applies them in turn.
 
 import (
+	"bytes"
 	"context"
+	"fmt"
 	"slices"
 
 	"granary/internal/catalog/files"
@@ -12,18 +14,29 @@ import (
 	"granary/internal/gateway/api"
 )
 
-// plan prefers the trainer's patches to one that the hub must code, which costs it a hundred times as much.
-func (c *call) plan(ctx context.Context, how planning, target namedFile, held *heldFiles) (plan pullpatch.Plan, err error) {
+// plan returns the wire form of a file's plan. from names the held files. It prefers the trainer's patches to one that the hub must
+// code, which costs it many times as much.
+func (c *call) plan(ctx context.Context, how planning, target namedFile, held *heldFiles, from string) ([]byte, error) {
 	if how.steps > 1 && len(held.all) > 0 {
-		plan, err = c.chain(ctx, how, target.Located, held)
+		versions, err := c.Cluster.Versions(ctx)
+		if err != nil {
+			return nil, err
+		}
+		// A chain names files whose access this request has not checked, so it is kept only until some file is removed.
+		wire, err := c.cachedPlan(ctx, target, how, fmt.Sprint("chain ", from, " ", versions.Data), func(ctx context.Context) (pullpatch.Plan, error) {
+			return c.chain(ctx, how, target.Located, held)
+		})
+		if err != nil || !bytes.Equal(wire, pullpatch.Plan{}.MarshalWithEarlier()) {
+			return wire, err
+		}
 	}
-	if err == nil && len(plan.Ends) == 0 {
-		plan, _, err = c.patches.planAsPushed(ctx, how, target.Located, func(base string) int64 { return held.sizes[base] })
-	}
-	if err == nil && len(plan.Ends) == 0 {
+	return c.cachedPlan(ctx, target, how, from, func(ctx context.Context) (pullpatch.Plan, error) {
+		plan, _, err := c.patches.planAsPushed(ctx, how, target.Located, func(base string) int64 { return held.sizes[base] })
+		if err != nil || len(plan.Ends) > 0 {
+			return plan, err
+		}
 		return c.patches.planFile(ctx, target, held)
-	}
-	return plan, err
+	})
 }
 
 // chain walks back from a file by the bases that its pushed blocks name, until it comes to held files. It passes only through

@@ -113,8 +113,9 @@ func (c *call) answer(ask pullpatch.Ask) error {
 		fmt.Fprintf(heldID, "%s %q %q\n", f.SHA256, f.path, f.layout)
 	}
 	how := c.planning()
-	bodies, err := c.planEach(wanted, slices.Concat(wanted, held.all), how, fmt.Sprintf("from %x", heldID.Sum(nil)), func(ctx context.Context, f namedFile) (pullpatch.Plan, error) {
-		return c.plan(ctx, how, f, held)
+	from := fmt.Sprintf("%x", heldID.Sum(nil))
+	bodies, err := c.planEach(wanted, slices.Concat(wanted, held.all), how, func(ctx context.Context, f namedFile) ([]byte, error) {
+		return c.plan(ctx, how, f, held, from)
 	})
 	if err != nil {
 		return err
@@ -128,14 +129,13 @@ func (c *call) planning() planning {
 	return planning{c.repo.ID, steps, steps > 0 && c.Cluster.Has(catalog.PiecesAreRecords)}
 }
 
-// planEach returns the wire form of a pullpatch.Answer, in parts, with passes for some files. A plan must depend on nothing but
-// its file, how and from.
-func (c *call) planEach(wanted, passed []namedFile, how planning, from string, plan func(context.Context, namedFile) (pullpatch.Plan, error)) ([][]byte, error) {
+// planEach returns the wire form of a pullpatch.Answer, in parts, with passes for some files.
+func (c *call) planEach(wanted, passed []namedFile, how planning, plan func(context.Context, namedFile) ([]byte, error)) ([][]byte, error) {
 	answer := pullpatch.Answer{TakesLists: how.records}
 	for _, seed := range c.patches.signing.Keys(signingPurpose) {
 		answer.Signers = append(answer.Signers, ed25519.NewKeyFromSeed(seed[:]).Public().(ed25519.PublicKey))
 	}
-	bodies, marshal := make([][]byte, 1+len(wanted)), pullpatch.Plan.Marshal
+	bodies := make([][]byte, 1+len(wanted))
 	bodies[0] = pullpatch.AppendSigners(nil, answer.Signers)
 	if how.steps > 0 {
 		c.dedup.NoteUse(c.caller.ID, c.repo.ID)
@@ -144,14 +144,22 @@ func (c *call) planEach(wanted, passed []namedFile, how planning, from string, p
 			names = append(names, f.SHA256.String())
 		}
 		answer.Passes = c.passesFor(names)
-		bodies[0], marshal = answer.Start(), pullpatch.Plan.MarshalWithEarlier
+		bodies[0] = answer.Start()
 	}
 	return bodies, parallel.For(c.Request.Context(), len(wanted), 2*filesAtOnce, func(ctx context.Context, i int) (err error) {
-		bodies[1+i], err = c.patches.get(ctx, fmt.Sprintf("plan %s %q %v %s", wanted[i].SHA256, wanted[i].path, how, from), func(ctx context.Context) ([]byte, error) {
-			made, err := plan(ctx, wanted[i])
-			return marshal(made), err
-		})
+		bodies[1+i], err = plan(ctx, wanted[i])
 		return err
+	})
+}
+
+// cachedPlan returns a plan's wire form. The plan must depend on nothing but its file, how and from.
+func (c *call) cachedPlan(ctx context.Context, f namedFile, how planning, from string, plan func(context.Context) (pullpatch.Plan, error)) ([]byte, error) {
+	return c.patches.get(ctx, fmt.Sprintf("plan %s %q %v %s", f.SHA256, f.path, how, from), func(ctx context.Context) ([]byte, error) {
+		made, err := plan(ctx)
+		if how.steps == 0 {
+			return made.Marshal(), err
+		}
+		return made.MarshalWithEarlier(), err
 	})
 }
 

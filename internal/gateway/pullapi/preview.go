@@ -57,7 +57,7 @@ func (c *call) preview(routes http.Handler, commit string) ([]byte, error) {
 		}
 		var err error
 		if how.steps > 0 {
-			err = c.addPlans(&preview, wish, how)
+			err = c.addPlans(&preview, wish, how, versions.Data)
 		}
 		return must.Get(cbor.Marshal(preview)), err
 	})
@@ -98,7 +98,7 @@ func (c *call) wholeListing(routes http.Handler, commit string) []byte {
 }
 
 // addPlans plans only the files that were written last, since a follower has the others. It gives passes for those too.
-func (c *call) addPlans(p *pullpatch.Preview, wish pullpatch.Wish, how planning) error {
+func (c *call) addPlans(p *pullpatch.Preview, wish pullpatch.Wish, how planning, dataVersion uint64) error {
 	listed, err := hubapi.ParseFiles(p.Listing)
 	if err != nil {
 		return err
@@ -118,10 +118,12 @@ func (c *call) addPlans(p *pullpatch.Preview, wish pullpatch.Wish, how planning)
 	if err != nil {
 		return err
 	}
-	plans, err := c.planEach(found[:len(p.Files)], found, how, "as pushed", func(ctx context.Context, f namedFile) (pullpatch.Plan, error) {
-		inRepo := c.filesInRepo(ctx)
-		plan, _, err := c.patches.planAsPushed(ctx, how, f.Located, func(base string) int64 { return inRepo(base).Size })
-		return plan, err
+	plans, err := c.planEach(found[:len(p.Files)], found, how, func(ctx context.Context, f namedFile) ([]byte, error) {
+		return c.cachedPlan(ctx, f, how, fmt.Sprint("as pushed ", dataVersion), func(ctx context.Context) (pullpatch.Plan, error) {
+			inRepo := c.filesInRepo(ctx)
+			plan, _, err := c.patches.planAsPushed(ctx, how, f.Located, func(base string) int64 { return inRepo(base).Size })
+			return plan, err
+		})
 	})
 	p.Plans = slices.Concat(plans...)
 	return err
