@@ -267,6 +267,8 @@ const (
 const (
 	// StagersKeepTheFeed lets nodes call the routes of package feed.
 	StagersKeepTheFeed = V8
+	// PiecesAreRecords lets a pull ask for a whole bundle's patch at once, and for lists of small pieces: see package pullpatch.
+	PiecesAreRecords = V8
 	// PatchesHaveReceipts lets a gateway ask stagers what they have hashed of pushed patches: see stager/hashrelay/receipt.go.
 	PatchesHaveReceipts = V8
 	// CommitsAreDeclared has each upload's commit record all the files that it named: see revisions/declared.go.

@@ -42,7 +42,8 @@ type follower struct {
 
 	pullRetry, prepareRetry retry
 	lastComplaint           string
-	endChores               func() // nil unless they are running
+	endChores               func()        // nil unless they are running
+	canServe                chan struct{} // is sent to when a chore has made parts ready for peers
 }
 
 // Follow pulls the revision, and again whenever it moves or a pulled file is deleted or changed. It calls pulled after each
@@ -70,7 +71,7 @@ func (p *Puller) follow(ctx context.Context, pulled func(Result) error) error {
 	if err != nil {
 		return err
 	}
-	f := &follower{Puller: p, watch: p.startWatch(ctx, first), pulled: pulled}
+	f := &follower{Puller: p, watch: p.startWatch(ctx, first), pulled: pulled, canServe: make(chan struct{}, 1)}
 	defer f.finishChores(ctx)
 	defer f.watch.stop()
 	defer func() { f.reload.stop() }()
@@ -84,6 +85,7 @@ func (p *Puller) follow(ctx context.Context, pulled func(Result) error) error {
 		select {
 		case <-ctx.Done():
 		case <-news.outdated:
+		case <-f.canServe:
 		case <-time.After(checkEvery):
 		case <-f.reload.ended():
 			f.reloadErr, f.reload, f.reportIsOld = f.reload.err, nil, true
@@ -100,8 +102,8 @@ func (p *Puller) follow(ctx context.Context, pulled func(Result) error) error {
 func (f *follower) hold() {
 	var sets []parts.Set
 	for _, held := range []*checkedRevision{f.live, f.prepared} {
-		if held != nil {
-			sets = append(sets, held.parts)
+		if held != nil && held.parts.set.Load() != nil {
+			sets = append(sets, held.parts.set.Load())
 		}
 	}
 	if f.Hold != nil {
@@ -160,8 +162,14 @@ func (f *follower) switchTo(ctx context.Context, seen progress.Head, preview *hu
 	stillWanted := func(pulling, now progress.Head) bool {
 		return !now.Withdraws(pulling) && (now.Commit == pulling.Commit || !now.Tag || mustFinish)
 	}
-	confirm := func(ctx context.Context, pulled progress.Head) error { return f.confirm(ctx, pulled, stillWanted) }
+	last := &lastLook{ask: f.head}
+	confirm := func(ctx context.Context, pulled progress.Head) error {
+		return f.confirm(ctx, last, pulled, stillWanted)
+	}
 	j := job{commit: seen.Commit, serial: seen.Serial, tag: seen.Tag, reporter: f.reporter, earlier: f.reload, beforeSwitch: confirm, giveUpPrepared: f.forgetPrepared}
+	if !seen.Tag { // A release is withdrawn to stop it, so its last look comes last of all.
+		j.nearlyDone = func() { last.begin(ctx) }
+	}
 	if preview != nil && f.live != nil && f.recall(seen.Commit) == nil {
 		j.guess = &guess{standing{seen, f.live.Line, f.live.repoID}, preview}
 	}
@@ -278,8 +286,8 @@ func (f *follower) run(ctx context.Context, j job, stillWanted func(began, now p
 
 // confirm is the last step before a switch. It asks the hub once more, since the watch may have been cut off from it.
 // It then stops the reload of the live commit, if that is still running.
-func (f *follower) confirm(ctx context.Context, pulled progress.Head, stillWanted func(pulled, now progress.Head) bool) error {
-	now, err := f.head(ctx)
+func (f *follower) confirm(ctx context.Context, last *lastLook, pulled progress.Head, stillWanted func(pulled, now progress.Head) bool) error {
+	now, err := last.answer(ctx)
 	if err != nil {
 		return err
 	} else if !stillWanted(pulled, now) {
