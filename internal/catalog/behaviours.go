@@ -261,5 +261,5 @@ const (
 	ExceptionsIgnoreCase = V7
 )
 
-// StagersKeepTheFeed lets nodes call the routes of package feed.
+// StagersKeepTheFeed lets nodes call the routes of packages feed and catchup.
 const StagersKeepTheFeed = V8

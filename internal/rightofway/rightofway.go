@@ -27,6 +27,7 @@ const (
 	stepsPart = 1500 * time.Millisecond
 	period    = 2 * time.Second
 	lull      = time.Second
+	lookEvery = 20 * time.Millisecond
 	// linger covers the gaps between a step's bundles, and its SHA-256 check and commit after the last.
 	linger = 200 * time.Millisecond
 	// leastBacklog is what a node must hold for bulk to wait. With less the hosts would run dry, or the push is a small one.
@@ -85,12 +86,17 @@ func (w *Way) isTaken() bool {
 // Yield returns once bulk work may go on, which is within three seconds, or ctx ends. Until then it keeps calling waiting,
 // if that is set.
 func (w *Way) Yield(ctx context.Context, waiting func()) {
-	const lookEvery = 20 * time.Millisecond
 	for w.holdsUp() && clock.Sleep(ctx, lookEvery) == nil {
 		yieldedSeconds.Add(lookEvery.Seconds())
 		if waiting != nil {
 			waiting()
 		}
+	}
+}
+
+// YieldCores is Yield for work that only computes, which waits whatever the backlog.
+func (w *Way) YieldCores(ctx context.Context) {
+	for w != nil && w.isTaken() && clock.Sleep(ctx, lookEvery) == nil {
 	}
 }
 

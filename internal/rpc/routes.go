@@ -21,7 +21,7 @@ var permits = []permit{
 		"/v6/keeper/old-commit", "/v6/keeper/old-plans"})},
 	{Gateway, Stager, []string{"/v1/health", "/v1/ping", "GET /v1/pieces/", "PUT /v1/pieces/", "GET /v1/kept/", "PUT /v1/kept/", "/v1/kept-advice", "/v1/kept-pages",
 		"/v1/hash/leg", "/v1/hash/furthest", "/v6/patched", "/v6/whole", "/v6/whole-ready"}},
-	{Gateway, Stager, []string{"GET /v8/feed/", "PUT /v8/feed/", "/v8/feed-outlines"}},
+	{Gateway, Stager, []string{"GET /v8/feed/", "PUT /v8/feed/", "/v8/feed-outlines", "/v8/catch-up"}},
 	{Gateway, Gateway, []string{"/v1/health", "/v1/node/process", "/v1/cache/load", "/v2/cache/pages", "/v2/cache/ping",
 		"/v1/files/uses", "/v1/hash/leg", "/v1/hash/furthest", "/v2/files/expect", "/v2/files/arrived", "/v1/gateway/announce",
 		"/v6/gateway/reports", "/v6/gateway/sums"}},

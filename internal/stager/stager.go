@@ -30,6 +30,7 @@ import (
 	"granary/internal/rightofway"
 	"granary/internal/rpc"
 	"granary/internal/shardio"
+	"granary/internal/stager/catchup"
 	"granary/internal/stager/feed"
 	"granary/internal/stager/hashrelay"
 	"granary/internal/stager/kept"
@@ -103,11 +104,12 @@ func New(cfg Config) (*Stager, error) {
 	return s, nil
 }
 
-// Register adds the routes of the store, the shelf, the feed, SHA-256 checks and pushed patches.
+// Register adds the routes of the store, the shelf, the feed, SHA-256 checks and patches.
 func (s *Stager) Register(mux *http.ServeMux) {
 	s.store.Register(mux)
 	s.shelf.Register(mux)
 	s.feed.Register(mux)
+	catchup.NewCoder(s.Cluster, s.bundles, s.feed, s.way, s.roomSize/4).Register(mux)
 	s.hasher.Register(mux)
 	s.receiver.RegisterPatched(mux, s.way)
 	recode.WholeReceiver{Receiver: s.receiver, Spare: s.room, Way: s.way}.Register(mux)

@@ -25,6 +25,8 @@ type reader struct {
 
 	inner   *reader // rebuilds the bases that are patched
 	rebuilt edge    // the block that it rebuilt last, in its memory
+
+	checksRebuilt bool // see Cursor
 }
 
 // edge is the last chunk or block of which only a part was wanted. The next stretch usually starts in it.
@@ -38,7 +40,7 @@ var readers pool.Of[reader]
 func newReader(src Source) *reader {
 	r := readers.Get()
 	r.src, r.sweepLen, r.baseEdge.at, r.otherEdge.at = src, 0, Stretch{}, Stretch{}
-	r.release = func() {}
+	r.release, r.checksRebuilt = func() {}, false
 	return r
 }
 
@@ -169,7 +171,7 @@ func (r *reader) fillBase(dst []byte, request patch.Request) error {
 	return nil
 }
 
-// fillFromIntermediate rebuilds the blocks of x that have wanted bytes, and does not check them.
+// fillFromIntermediate rebuilds the blocks of x that have wanted bytes, and checks them only for a Cursor.
 func (r *reader) fillFromIntermediate(x *Index, w *wants) error {
 	if r.inner == nil {
 		r.inner = newReader(r.src)
@@ -181,6 +183,9 @@ func (r *reader) fillFromIntermediate(x *Index, w *wants) error {
 	}
 	r.rebuilt = edge{}
 	return x.decode(r.inner, x.sweeps(x.blocksWith(chunks), r.sweepLen), func(b block, data []byte) error {
+		if r.checksRebuilt && !x.gives(b, data) {
+			return corrupt("the rebuilt chunks %d to %d of bundle %s", b.first, b.end, w.bundle)
+		}
 		start := x.Table.DecodedOffset(b.first)
 		r.rebuilt = edge{Stretch{w.bundle, start, start + len(data)}, data}
 		w.take(start, data)

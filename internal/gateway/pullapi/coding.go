@@ -1,305 +1,102 @@
 package pullapi
 
-// This file makes plans and pieces from the bytes of the files. planFile and code are its two entrances.
+// This file has stagers read files and code pieces. It tells them where the bytes lie, and reads none itself.
 
 import (
-	"bytes"
-	"cmp"
 	"context"
-	"errors"
-	"slices"
-	"sync"
+	"net/http"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"granary/internal/catalog/files"
 	"granary/internal/format/patch"
-	"granary/internal/format/pullpatch"
-	"granary/internal/format/recipe"
-	"granary/internal/format/safetensors"
-	"granary/internal/format/xet"
+	"granary/internal/gateway/api"
 	"granary/internal/gateway/fileread"
 	"granary/internal/gateway/memory"
-	"granary/internal/parallel"
-	"granary/internal/pool"
-)
-
-const (
-	// minChanged is how many bytes of a file must be in new chunks to make a patch worth planning, unless half of it is.
-	minChanged = 1 << 20
-	// A patch of less than sparseShare of its file is cut into the longest pieces, so that requests do not cost more than
-	// their bytes. Any other has pieces of densePieceLen, which pass from peer to peer sooner.
-	sparseShare, densePieceLen = 0.04, 4 << 20
-	// memoryPerTensor is what a matcher needs for each tensor of a file, beside its text.
-	memoryPerTensor = 512
+	"granary/internal/stager/catchup"
 )
 
 var patchesMade = promauto.NewCounter(prometheus.CounterOpts{Name: "granary_gateway_patches_made_total",
-	Help: "Pieces of patches that were computed for granary pull, and not found in the cache."})
+	Help: "Pieces of patches for granary pull, or parts of them, that no trainer had pushed and a stager had to supply."})
 
-// pieceLenFor returns the length of the pieces of a patch that is this share of its data.
-func pieceLenFor(share float64) int64 {
-	if share < sparseShare {
-		return patch.MaxPieceLen
-	}
-	return densePieceLen
+// fileRange is the bytes [from, to) of a file, or as many zeros if it has none.
+type fileRange struct {
+	file     files.Located
+	from, to int64
 }
 
-// heldFiles are the files that a server holds, the likeliest bases first.
-type heldFiles struct {
-	all   []namedFile
-	sizes map[string]int64 // by SHA-256
-	user  uint64           // whose cores the matching takes
-
-	once    sync.Once // for the matcher of them all, which needs their headers
-	matcher func() *patch.Matcher
-	err     error
+// sides returns where the new bytes of a request about the piece's files lie, and where those of its base do.
+func (p piece) sides(req patch.Request) (data, base []fileRange) {
+	for _, s := range req {
+		data = append(data, fileRange{p.target, s.Offset, s.End()})
+		base = append(base, fileRange{p.bases[s.Base], s.BaseOffset, s.BaseOffset + int64(s.Len)})
+	}
+	return data, base
 }
 
-// planFile returns the plan for a file, which is empty unless a sample shows that a patch pays.
-func (p *patcher) planFile(ctx context.Context, target namedFile, held *heldFiles) (plan pullpatch.Plan, _ error) {
-	changed, err := p.changedRanges(ctx, target.Located, held.all)
-	if err != nil || changed.Len() < min(minChanged, int(target.Size/2)+1) || len(held.all) == 0 {
-		return plan, err
-	}
-	candidates, err := p.match(ctx, target, held)
-	if err != nil || len(candidates) == 0 {
-		return plan, err
-	}
-	sources, pieceLen := piece{target: target.Located, bases: map[string]files.Located{}}, int64(0)
-	for _, f := range held.all {
-		sources.bases[f.SHA256.String()] = f.Located
-	}
-	readSample := func(sample patch.Request, base, data []byte) error {
-		ranges, both := sources.ranges(sample), make([]byte, 2*len(base))
-		err := parallel.For(ctx, len(ranges), filesAtOnce, func(ctx context.Context, i int) error { return p.read(ctx, ranges[i], both) })
-		copy(data, both[copy(base, both):])
-		plan.Sample, plan.SampleSum, pieceLen = sample, patch.BaseSum(base), pieceLenFor(patch.Estimate(sample, base, data))
-		return err
-	}
-	plan.Segments = candidates[0]
-	if len(candidates) > 1 {
-		if plan.Segments, err = patch.Choose(candidates, readSample); err != nil {
-			return pullpatch.Plan{}, err
+// ranges returns all that a request about the piece's files names.
+func (p piece) ranges(req patch.Request) []fileRange {
+	all, base := p.sides(req)
+	for i, s := range req {
+		if s.Base != "" {
+			all = append(all, base[i])
 		}
 	}
-	// What counts is the bytes that the server cannot simply copy, which may have changed more than the whole file.
-	var lacking patch.Plan
-	for _, r := range changed {
-		lacking = append(lacking, plan.Segments.Within(int64(r.From), int64(r.To))...)
-	}
-	if worth, err := patch.Choose([]patch.Plan{lacking}, readSample); worth == nil {
-		return pullpatch.Plan{}, err
-	}
-	plan.Ends = pullpatch.Cut(plan.Segments, target.Size, pieceLen)
-	return plan, nil
+	return all
 }
 
-// changedRanges returns the byte ranges of the target's terms that have a chunk which no held file has.
-func (p *patcher) changedRanges(ctx context.Context, target files.Located, held []namedFile) (changed recipe.Runs, _ error) {
-	heldChunks := map[xet.Hash]recipe.Runs{}
-	for _, hash := range target.Bundles {
-		heldChunks[hash] = nil
-	}
-	isShared := func(hash xet.Hash) bool { _, ok := heldChunks[hash]; return ok }
-	for _, f := range held {
-		if !slices.ContainsFunc(f.Bundles, isShared) {
+// locate returns the stretches of bundles that have the ranges' bytes.
+func (p *patcher) locate(ctx context.Context, ranges []fileRange) (stretches []catchup.Stretch, _ error) {
+	for _, r := range ranges {
+		if r.file.Size == 0 {
+			stretches = append(stretches, catchup.Stretch{Len: int(r.to - r.from)})
 			continue
 		}
-		if err := p.reader.EachPart(ctx, f.Located, 0, f.Size, func(part fileread.Layout, _ int64) error {
-			more := map[xet.Hash]recipe.Runs{}
+		if err := p.reader.EachPart(ctx, r.file, r.from, r.to, func(part fileread.Layout, at int64) error {
 			for _, t := range part.Terms {
-				if hash := f.Bundles[t.Bundle]; isShared(hash) {
-					more[hash] = append(more[hash], recipe.Run{From: int(t.Start), To: int(t.End)})
+				if from, to := max(at, r.from), min(at+int64(t.Size), r.to); from < to {
+					stretches = append(stretches, catchup.Stretch{Bundle: r.file.Bundles[t.Bundle], Chunk: t.Start, Skip: int(from - at), Len: int(to - from)})
 				}
-			}
-			for hash, runs := range more {
-				heldChunks[hash] = recipe.Merge(append(runs, heldChunks[hash]...))
+				at += int64(t.Size)
 			}
 			return nil
 		}); err != nil {
 			return nil, err
 		}
 	}
-	err := p.reader.EachPart(ctx, target, 0, target.Size, func(part fileread.Layout, at int64) error {
-		for _, t := range part.Terms {
-			if !heldChunks[target.Bundles[t.Bundle]].Covers(recipe.Run{From: int(t.Start), To: int(t.End)}) {
-				changed = append(changed, recipe.Run{From: int(at), To: int(at) + int(t.Size)})
-			}
-			at += int64(t.Size)
-		}
-		return memory.Use(ctx, int64(len(part.Terms))*fileread.TermSize)
-	})
-	return recipe.Merge(changed), err
+	return stretches, nil
 }
 
-// match returns the plans that are worth a sample. It reads the headers of held files only if none has the target's layout.
-func (p *patcher) match(ctx context.Context, target namedFile, held *heldFiles) ([]patch.Plan, error) {
-	tensors, err := p.tensors(ctx, target.Located)
+// read fills dst with the ranges' bytes, which are few.
+func (p *patcher) read(ctx context.Context, user uint64, ranges []fileRange, dst []byte) error {
+	stretches, err := p.locate(ctx, ranges)
 	if err != nil {
+		return err
+	}
+	return withoutPatch(ctx, p.stagers.Read(ctx, user, stretches, dst))
+}
+
+// code returns a piece's blocks.
+func (p *patcher) code(ctx context.Context, user uint64, of piece) (blocks []byte, err error) {
+	order := catchup.Piece{Request: of.request}
+	data, base := of.sides(of.request)
+	if order.Data, err = p.locate(ctx, data); err != nil {
+		return nil, err
+	} else if order.Base, err = p.locate(ctx, base); err != nil {
 		return nil, err
 	}
-	defer memory.Done(ctx, textOf(tensors))
-	var alike []patch.File
-	layout := pullpatch.LayoutOf(tensors)
-	for _, f := range held.all {
-		if f.layout == layout && (layout == "" || f.Size == target.Size) {
-			alike = append(alike, f.described(tensors))
-		}
-	}
-	if len(alike) > 0 || layout == "" {
-		return p.plansFrom(ctx, held.user, func() *patch.Matcher { return patch.NewMatcher(alike) }, len(alike)*len(tensors), target.described(tensors))
-	}
-	held.once.Do(func() { held.matcher, held.err = p.matcherOf(ctx, held.all) })
-	if held.err != nil {
-		return nil, held.err
-	}
-	return p.plansFrom(ctx, held.user, held.matcher, 0, target.described(tensors))
-}
-
-// plansFrom matches a file on one of the user's cores. newTensors is how many tensors the matcher needs memory for.
-func (p *patcher) plansFrom(ctx context.Context, user uint64, matcher func() *patch.Matcher, newTensors int, f patch.File) ([]patch.Plan, error) {
-	release, err := p.reserve(ctx, user, int64(memoryPerTensor*(newTensors+len(f.Tensors))))
-	if err != nil {
-		return nil, err
-	}
-	defer release()
-	return matcher().Plans(f), nil
-}
-
-// reserve waits for one of the user's cores, and only then for memory. Requests that are queued therefore take none of
-// the memory that pushes and downloads need.
-func (p *patcher) reserve(ctx context.Context, user uint64, need int64) (release func(), _ error) {
-	if err := p.cores.Acquire(ctx, user, 1); err != nil {
-		return nil, err
-	}
-	if err := memory.Use(ctx, need); err != nil {
-		p.cores.Release(user, 1)
-		return nil, err
-	}
-	return func() {
-		memory.Done(ctx, need)
-		p.cores.Release(user, 1)
-	}, nil
-}
-
-func (p *patcher) matcherOf(ctx context.Context, held []namedFile) (func() *patch.Matcher, error) {
-	bases := make([]patch.File, len(held))
-	err := parallel.For(ctx, len(held), 2*filesAtOnce, func(ctx context.Context, i int) (err error) {
-		var tensors []safetensors.Tensor
-		if held[i].layout != "" {
-			// An old file that the hosts cannot give now must not cost the patch from the others.
-			if tensors, err = p.tensors(ctx, held[i].Located); errors.Is(err, memory.ErrBusy) {
-				return err
-			} else if err != nil {
-				return ctx.Err()
-			}
-		}
-		bases[i] = held[i].described(tensors)
-		return memory.Use(ctx, int64(memoryPerTensor*len(tensors)))
-	})
-	return sync.OnceValue(func() *patch.Matcher { return patch.NewMatcher(bases) }), err
-}
-
-func (f namedFile) described(tensors []safetensors.Tensor) patch.File {
-	return patch.File{ID: f.SHA256.String(), Path: f.path, Size: f.Size, Tensors: tensors}
-}
-
-// tensors returns none for a file that is not safetensors. The memory of their text stays in use.
-func (p *patcher) tensors(ctx context.Context, f files.Located) ([]safetensors.Tensor, error) {
-	src := &headerReader{ctx: ctx, patcher: p, file: f}
-	tensors, _ := safetensors.ReadTensors(src, f.Size)
-	memory.Done(ctx, src.reserved)
-	return tensors, cmp.Or(src.err, memory.Use(ctx, textOf(tensors)))
-}
-
-// textOf is the length of the tensors' names, dtypes and shapes, which a header may make as long as it likes.
-func textOf(tensors []safetensors.Tensor) (n int64) {
-	for _, t := range tensors {
-		n += int64(len(t.Name) + len(t.Dtype) + len(t.Shape))
-	}
-	return n
-}
-
-// headerReader reads a file's header, and reserves the memory to parse it.
-type headerReader struct {
-	ctx      context.Context
-	patcher  *patcher
-	file     files.Located
-	reserved int64
-	err      error // the first failure
-}
-
-func (h *headerReader) ReadAt(into []byte, offset int64) (int, error) {
-	const memoryPerByte = 8
-	n := int64(len(into))
-	err := memory.Use(h.ctx, memoryPerByte*n)
-	if err == nil {
-		h.reserved += memoryPerByte * n
-		err = h.patcher.read(h.ctx, fileRange{h.file, offset, offset + n, 0}, into)
-	}
-	h.err = cmp.Or(h.err, err)
-	return len(into), err
-}
-
-// fileRange is the bytes [from, to) of a file. They are read to offset at of a buffer that has all of a request's base
-// bytes, followed by all its new bytes.
-type fileRange struct {
-	file     files.Located
-	from, to int64
-	at       int
-}
-
-// ranges returns what must be read for a request about the piece's files.
-func (p piece) ranges(req patch.Request) (ranges []fileRange) {
-	at, n := 0, req.Len()
-	for _, s := range req {
-		ranges = append(ranges, fileRange{p.target, s.Offset, s.End(), n + at})
-		if s.Base != "" {
-			ranges = append(ranges, fileRange{p.bases[s.Base], s.BaseOffset, s.BaseOffset + int64(s.Len), at})
-		}
-		at += s.Len
-	}
-	return ranges
-}
-
-func (p *patcher) read(ctx context.Context, r fileRange, both []byte) error {
-	return p.reader.Read(ctx, bytes.NewBuffer(both[r.at:r.at]), r.file, r.from, r.to-r.from)
-}
-
-// code makes a piece's blocks. It takes a core only once the hosts have supplied the data.
-func (p *patcher) code(ctx context.Context, user uint64, of piece) (blocks []byte, _ error) {
-	ranges := of.ranges(of.request)
-	if err := parallel.For(ctx, len(ranges), filesAtOnce, func(ctx context.Context, i int) error {
-		r := ranges[i]
-		return p.reader.EachPart(ctx, r.file, r.from, r.to, func(part fileread.Layout, offset int64) error {
-			return p.reader.Prefetch(ctx, part, r.from-offset, r.to-offset)
-		})
-	}); err != nil {
-		return nil, err
-	}
-	done, err := p.reserve(ctx, user, int64(2*patch.BlockLen+patch.WorkMemory(patch.BlockLen)+of.request.Len()))
-	if err != nil {
-		return nil, err
-	}
-	defer done()
-	both, release := pool.Bytes(2 * patch.BlockLen)
-	defer release()
-	var coded []byte
-	for rest := of.request; len(rest) > 0; {
-		var block patch.Request
-		block, rest = rest.Split(patch.BlockLen)
-		n := block.Len()
-		clear(both[:n])
-		for _, r := range of.ranges(block) {
-			if err := p.read(ctx, r, both); err != nil {
-				return nil, err
-			}
-		}
-		coded = patch.Encode(coded[:0], block, both[:n], both[n:2*n])
-		blocks = pullpatch.AppendBlock(blocks, pullpatch.Block{Len: n, Coded: coded})
+	if blocks, err = p.stagers.Code(ctx, of.target.Repo, user, order); err != nil {
+		return nil, withoutPatch(ctx, err)
 	}
 	patchesMade.Inc()
-	return blocks, nil
+	return blocks, memory.Use(ctx, int64(len(blocks)))
+}
+
+// withoutPatch turns the stagers' failure into an answer on which a server fetches plain bytes at once.
+func withoutPatch(ctx context.Context, err error) error {
+	if err == nil || ctx.Err() != nil {
+		return err
+	}
+	return api.Errorf(http.StatusGone, "the hub cannot make this patch now: %v", err)
 }

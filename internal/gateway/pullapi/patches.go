@@ -27,6 +27,7 @@ import (
 	"granary/internal/gateway/pushedblocks"
 	"granary/internal/parallel"
 	"granary/internal/rpc"
+	"granary/internal/stager/catchup"
 )
 
 const (
@@ -49,6 +50,7 @@ type patcher struct {
 	cached  *answers.Cache
 	signing *rpc.Signing
 	pushed  *pushedblocks.Store
+	stagers *catchup.Client
 }
 
 func newPatcher(reader *fileread.Reader, cacheSize int) *patcher {
@@ -59,6 +61,7 @@ func newPatcher(reader *fileread.Reader, cacheSize int) *patcher {
 // ServePatches adds the routes of patches.
 func (s *Server) ServePatches(mux api.Router, secret *rpc.Signing, pushed *pushedblocks.Store) {
 	s.patches.signing, s.patches.pushed = secret, pushed
+	s.patches.stagers = catchup.NewClient(s.auth.Cluster)
 	mux.Handle("POST "+Prefix+"/plans", s.route((*call).plans))
 	mux.Handle("GET "+Prefix+"/patch/1/{file}", s.route((*call).patch))
 }

@@ -15,8 +15,12 @@ import (
 	"granary/internal/stager/feed"
 )
 
-// pagesAtOnce is how many pages one use has under way.
-const pagesAtOnce = 4
+const (
+	// pagesAtOnce is how many pages one use has under way.
+	pagesAtOnce = 4
+	// perBlock is the memory of a placed block, with its part of the outline.
+	perBlock = 256
+)
 
 // placed is a block of a record, and its offset in a file.
 type placed struct {
@@ -38,6 +42,7 @@ func (p placed) request() patch.Request {
 // left out unless one term has all its chunks, so it reveals nothing but this file and the request's bases. The caller must check access to those.
 func (s *Store) Each(ctx context.Context, repo catalog.RepoID, f files.Located, from, to int64, visit func(pushed.Block) error) error {
 	blocks, err := s.place(ctx, repo, f, from, to)
+	defer memory.Done(ctx, perBlock*int64(len(blocks)))
 	if err != nil {
 		return err
 	}
@@ -68,6 +73,7 @@ func (s *Store) Each(ctx context.Context, repo catalog.RepoID, f files.Located, 
 // Outline is like Each for the whole file, but waits for no coded bytes, and only has them start on their way. share is what the block has shrunk to.
 func (s *Store) Outline(ctx context.Context, repo catalog.RepoID, f files.Located, visit func(r patch.Request, share float64) error) error {
 	blocks, err := s.place(ctx, repo, f, 0, f.Size)
+	defer memory.Done(ctx, perBlock*int64(len(blocks)))
 	if err != nil {
 		return err
 	}
@@ -83,6 +89,7 @@ func (s *Store) Outline(ctx context.Context, repo catalog.RepoID, f files.Locate
 // Bases returns how many bytes of the file Each's blocks compare with each base, by its SHA-256. It reads only outlines.
 func (s *Store) Bases(ctx context.Context, repo catalog.RepoID, f files.Located) (map[string]int64, error) {
 	blocks, err := s.place(ctx, repo, f, 0, f.Size)
+	defer memory.Done(ctx, perBlock*int64(len(blocks)))
 	bases := map[string]int64{}
 	for _, b := range blocks {
 		for _, segment := range b.Request {
@@ -93,11 +100,11 @@ func (s *Store) Bases(ctx context.Context, repo catalog.RepoID, f files.Located)
 	return bases, err
 }
 
-// place returns the blocks that Each visits, if their pages can be read.
+// place returns the blocks that Each visits, if their pages can be read. It reserves perBlock for each, even if it fails.
 func (s *Store) place(ctx context.Context, repo catalog.RepoID, f files.Located, from, to int64) (blocks []placed, _ error) {
 	found := map[uint32]*search{} // by index in f.Bundles
 	err := s.reader.EachPart(ctx, f, from, to, func(part fileread.Layout, end int64) error {
-		before := len(blocks)
+		var more []placed
 		for _, t := range part.Terms {
 			start := end
 			end += int64(t.Size)
@@ -113,12 +120,15 @@ func (s *Store) place(ctx context.Context, repo catalog.RepoID, f files.Located,
 			}
 			for _, b := range inTerm(record, t, start) {
 				if b.offset >= from && b.offset+int64(b.Request.Len()) <= to {
-					blocks = append(blocks, b)
+					more = append(more, b)
 				}
 			}
 		}
-		const perBlock = 256 // with its part of the outline
-		return memory.Use(ctx, perBlock*int64(len(blocks)-before))
+		err := memory.Use(ctx, perBlock*int64(len(more)))
+		if err == nil {
+			blocks = append(blocks, more...)
+		}
+		return err
 	})
 	return blocks, err
 }

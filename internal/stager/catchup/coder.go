@@ -1,0 +1,147 @@
+package catchup
+
+// This file takes orders on a stager, and shares its cores and memory between them.
+
+import (
+	"context"
+	"crypto/sha256"
+	"io"
+	"net/http"
+	"runtime"
+	"slices"
+	"time"
+
+	"github.com/fxamacker/cbor/v2"
+	"golang.org/x/sync/singleflight"
+
+	"granary/internal/bundleread"
+	"granary/internal/catalog/remote"
+	"granary/internal/fair"
+	"granary/internal/format/patch"
+	"granary/internal/must"
+	"granary/internal/rightofway"
+	"granary/internal/rpc"
+	"granary/internal/stager/feed"
+)
+
+const (
+	// orderWithin bounds the work on one order. That goes on if its caller leaves, since the server will ask again.
+	orderWithin = 30 * time.Second
+	maxOrderLen = 1 << 20
+	// leastMemory lets one user load both versions of a piece.
+	leastMemory = 5 * patch.MaxPieceLen
+)
+
+// Coder serves a stager's orders.
+type Coder struct {
+	cluster *remote.Client
+	bundles *bundleread.Reader
+	feed    *feed.Store
+	way     *rightofway.Way
+
+	memory, cores *fair.Pool
+	running       singleflight.Group
+}
+
+// NewCoder returns a Coder that loads at most about so many bytes at a time. It pauses for training steps, and one user has at
+// most three quarters of the cores.
+func NewCoder(cluster *remote.Client, bundles *bundleread.Reader, records *feed.Store, way *rightofway.Way, memory int64) *Coder {
+	return &Coder{cluster: cluster, bundles: bundles, feed: records, way: way,
+		memory: fair.NewPool(max(memory, leastMemory)), cores: fair.NewPool(int64(max(3*runtime.GOMAXPROCS(0)/2, 2)))}
+}
+
+// Register adds the route that Client calls.
+func (c *Coder) Register(mux *http.ServeMux) { mux.HandleFunc("POST "+string(orderMethod), c.serve) }
+
+func (c *Coder) serve(w http.ResponseWriter, r *http.Request) {
+	var o order
+	if wire, err := io.ReadAll(io.LimitReader(r.Body, maxOrderLen)); err != nil || cbor.Unmarshal(wire, &o) != nil || !o.isValid() {
+		rpc.WriteError(w, rpc.Errorf(http.StatusBadRequest, "the order is malformed or too large"))
+		return
+	}
+	k := feed.Key{Repo: o.Repo, Bundle: sha256.Sum256(must.Get(cbor.Marshal(o.Piece)))}
+	result := c.running.DoChan(k.String(), func() (any, error) {
+		ctx, cancel := context.WithTimeout(context.Background(), orderWithin)
+		defer cancel()
+		return c.fill(ctx, k, o)
+	})
+	control, beat := http.NewResponseController(w), time.NewTicker(silentFor/8)
+	defer beat.Stop()
+	_ = control.SetWriteDeadline(time.Now().Add(2 * orderWithin)) // fails only where there is no socket
+	for {
+		select {
+		case <-r.Context().Done():
+			return
+		case <-beat.C:
+			w.Write([]byte{working})
+			_ = control.Flush() // a failure ends the request's context
+		case ended := <-result:
+			if ended.Err != nil {
+				w.Write(append([]byte{failed}, ended.Err.Error()...))
+			} else {
+				w.Write([]byte{done})
+				w.Write(ended.Val.([]byte))
+			}
+			return
+		}
+	}
+}
+
+func (o order) isValid() bool {
+	isWrong := func(s Stretch) bool { return s.Len <= 0 || s.Len > patch.MaxPieceLen || s.Skip < 0 }
+	n := lenOf(o.Data)
+	if slices.ContainsFunc(slices.Concat(o.Data, o.Base), isWrong) || n == 0 || n > patch.MaxPieceLen {
+		return false
+	}
+	isWrongSegment := func(s patch.Segment) bool { return !patch.Plan{s}.Valid() }
+	return o.Request == nil || o.Request.Len() == n && lenOf(o.Base) == n && !slices.ContainsFunc(o.Request, isWrongSegment)
+}
+
+// fill returns an order's result.
+func (c *Coder) fill(ctx context.Context, k feed.Key, o order) (result []byte, err error) {
+	if o.Request != nil {
+		if result = c.feed.Recall(ctx, k); result != nil {
+			servedBytes.WithLabelValues("feed").Add(float64(o.Request.Len()))
+			return result, nil
+		}
+	}
+	j, err := c.open(ctx, o)
+	if err != nil {
+		return nil, err
+	}
+	seen := c.cluster.LastCommand()
+	if result, err = c.work(ctx, o.User, j); err == nil && o.Request != nil {
+		c.feed.Remember(k, result, seen)
+	}
+	return result, err
+}
+
+// work takes a core only once the job's bytes are in memory, unless they are too scattered to fit.
+func (c *Coder) work(ctx context.Context, user uint64, j *job) ([]byte, error) {
+	needs, err := j.needs()
+	if err != nil {
+		return nil, err
+	}
+	size, err := j.src.Size(needs)
+	if err != nil {
+		return nil, err
+	} else if size > c.memory.Share() {
+		needs, size = nil, 0
+	}
+	size = max(size, patch.BlockLen)
+	if err := c.memory.Acquire(ctx, user, size); err != nil {
+		return nil, err
+	}
+	defer c.memory.Release(user, size)
+	defer j.src.Close()
+	if err := j.src.Load(needs); err != nil {
+		return nil, err
+	} else if j.request == nil {
+		return j.read()
+	}
+	if err := c.cores.Acquire(ctx, user, 1); err != nil {
+		return nil, err
+	}
+	defer c.cores.Release(user, 1)
+	return j.code(func() { c.way.YieldCores(ctx) })
+}
