@@ -261,5 +261,10 @@ const (
 	ExceptionsIgnoreCase = V7
 )
 
-// StagersKeepTheFeed lets nodes call the routes of packages feed and catchup.
-const StagersKeepTheFeed = V8
+// What version 8 changed.
+const (
+	// StagersKeepTheFeed lets nodes call the routes of packages feed and catchup.
+	StagersKeepTheFeed = V8
+	// PatchesHaveReceipts lets a gateway ask stagers what they have hashed of pushed patches: see stager/hashrelay/receipt.go.
+	PatchesHaveReceipts = V8
+)
