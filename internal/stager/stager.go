@@ -108,7 +108,7 @@ func (s *Stager) Register(mux *http.ServeMux) {
 	s.store.Register(mux)
 	s.shelf.Register(mux)
 	s.feed.Register(mux)
-	catchup.NewCoder(s.Cluster, s.bundles, s.feed, s.way, s.roomSize/4).Register(mux)
+	catchup.NewCoder(catchup.Config{Cluster: s.Cluster, Bundles: s.bundles, Feed: s.feed, Way: s.way, Spare: s.room, Memory: s.roomSize / 2}).Register(mux)
 	s.hasher.Register(mux)
 	s.receiver.RegisterPatched(mux, s.way)
 	recode.WholeReceiver{Receiver: s.receiver, Spare: s.room, Way: s.way}.Register(mux)

@@ -81,7 +81,7 @@ func TestTheFeedGivesNoPatchAgainstAFileThatItsReaderMayNotRead(t *testing.T) {
 		return p
 	}
 	holder(alice).pull(tuned, tuned.size()/10, "alice/public", "--no-peers")
-	if piecesCoded(t, c) != 0 {
+	if patchesCoded(t, c) != 0 {
 		t.Error("the owner's patch did not come from the feed")
 	}
 	if r := holder(bob).pull(tuned, anyAmount, "alice/public", "--no-peers"); r.Bytes.Hub < tuned.size()/2 {

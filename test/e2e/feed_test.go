@@ -53,7 +53,7 @@ func awaitRecords(t *testing.T, c *cluster.Cluster) (paths []string) {
 	return paths
 }
 
-func piecesCoded(t *testing.T, c *cluster.Cluster) float64 {
+func patchesCoded(t *testing.T, c *cluster.Cluster) float64 {
 	return metric(t, c.Nodes("gateway"), "granary_gateway_patches_made_total")
 }
 
@@ -82,7 +82,7 @@ func TestADensePatchReachesServersThroughRestartsAndAFrozenStager(t *testing.T) 
 		_, err := c.Await(cluster.Whole)
 		must(t, err)
 	}
-	if n := piecesCoded(t, c); n != 0 {
+	if n := patchesCoded(t, c); n != 0 {
 		t.Errorf("%v patches were coded again", n)
 	}
 }
@@ -95,7 +95,7 @@ func TestAPatchThatIsStoredPlainIsInTheFeed(t *testing.T) {
 	files = source.weights.moved(9, smallStep).saved(t, 1)
 	source.push(files.size()/10, "admin/fork", files.inFolder(t), "--base", base) // No stager takes a patch against another repository.
 	p.pull(files, files.size()/10, "admin/fork", "--no-peers")
-	if n := piecesCoded(t, c); n != 0 || len(awaitRecords(t, c)) != 2 {
+	if n := patchesCoded(t, c); n != 0 || len(awaitRecords(t, c)) != 2 {
 		t.Errorf("%v patches were coded again, and the feed has %v", n, feedFiles(c))
 	}
 }
@@ -111,14 +111,14 @@ func TestAPullIsRightWhateverBecomesOfTheFeed(t *testing.T) {
 		"garbled":   func(path string, size int64) { must(t, os.WriteFile(path, noise(1, int(size)), 0)) },
 	} {
 		must(t, c.Sim("drop-caches"))
-		files, before := s.step(smallStep), piecesCoded(t, c)
+		files, before := s.step(smallStep), patchesCoded(t, c)
 		for _, path := range awaitRecords(t, c) {
 			info, err := os.Stat(path)
 			must(t, err)
 			spoil(path, info.Size())
 		}
 		p.pull(files, files.size()/10, repo, "--no-peers")
-		if piecesCoded(t, c) == before {
+		if patchesCoded(t, c) == before {
 			t.Errorf("records that were %s gave a patch", what)
 		}
 	}
@@ -150,7 +150,7 @@ h.delete_repo(sys.argv[1])`, deleted.repo)
 	must(t, err)
 	expect(1)
 	p.pull(files, files.size()/10, repo, "--no-peers")
-	if piecesCoded(t, c) != 0 {
+	if patchesCoded(t, c) != 0 {
 		t.Error("the record of a push after the purge is gone")
 	}
 }

@@ -142,7 +142,7 @@ func (c *Client) mainBase(ctx context.Context, hash xet.Hash) (uint64, error) {
 	return plain[min(1, len(plain)-1)].Ref.Gen, nil
 }
 
-// errRefused is the failure of a stager that was working. Another would fail as well.
+// errRefused is the failure of a stager that is not frozen.
 var errRefused = errors.New("a stager cannot make this patch")
 
 // send tries the keeper of a generation, and then the stagers that would take its place.
@@ -160,10 +160,11 @@ func (c *Client) send(ctx context.Context, gen uint64, o order) (result []byte, 
 		return nil, errors.New("no stager can make a patch now")
 	}
 	for _, m := range stagers[:min(len(stagers), stagersTried)] {
-		if result, err = c.call(ctx, m.Peer(), o); err == nil || errors.Is(err, errRefused) || ctx.Err() != nil {
+		if result, err = c.call(ctx, m.Peer(), o); err == nil || ctx.Err() != nil {
 			break
+		} else if !errors.Is(err, errRefused) {
+			c.silent.Add(m.ID, true)
 		}
-		c.silent.Add(m.ID, true)
 	}
 	return result, err
 }

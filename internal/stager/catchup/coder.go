@@ -5,6 +5,7 @@ package catchup
 import (
 	"context"
 	"crypto/sha256"
+	"errors"
 	"io"
 	"net/http"
 	"runtime"
@@ -12,6 +13,7 @@ import (
 	"time"
 
 	"github.com/fxamacker/cbor/v2"
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/sync/singleflight"
 
 	"granary/internal/bundleread"
@@ -28,26 +30,34 @@ const (
 	// orderWithin bounds the work on one order. That goes on if its caller leaves, since the server will ask again.
 	orderWithin = 30 * time.Second
 	maxOrderLen = 1 << 20
-	// leastMemory lets one user load both versions of a piece.
-	leastMemory = 5 * patch.MaxPieceLen
+	// ownMemory lets one user load both versions of a piece.
+	ownMemory = 5 * patch.MaxPieceLen
 )
 
-// Coder serves a stager's orders.
-type Coder struct {
-	cluster *remote.Client
-	bundles *bundleread.Reader
-	feed    *feed.Store
-	way     *rightofway.Way
-
-	memory, cores *fair.Pool
-	running       singleflight.Group
+// Config is what a stager gives its Coder.
+type Config struct {
+	Cluster *remote.Client
+	Bundles *bundleread.Reader
+	Feed    *feed.Store
+	Way     *rightofway.Way
+	// Spare is the memory of the stager's jobs. The Coder borrows up to Memory of that while it is idle.
+	Spare  *semaphore.Weighted
+	Memory int64
 }
 
-// NewCoder returns a Coder that loads at most about so many bytes at a time. It pauses for training steps, and one user has at
-// most three quarters of the cores.
-func NewCoder(cluster *remote.Client, bundles *bundleread.Reader, records *feed.Store, way *rightofway.Way, memory int64) *Coder {
-	return &Coder{cluster: cluster, bundles: bundles, feed: records, way: way,
-		memory: fair.NewPool(max(memory, leastMemory)), cores: fair.NewPool(int64(max(3*runtime.GOMAXPROCS(0)/2, 2)))}
+// Coder serves a stager's orders. It pauses for training steps, and one user has at most three quarters of the cores.
+type Coder struct {
+	Config
+	// Whatever is loaded counts in all, and also in own unless it is borrowed.
+	all, own *fair.Pool
+	cores    *fair.Pool
+	running  singleflight.Group
+}
+
+// NewCoder returns a Coder.
+func NewCoder(cfg Config) *Coder {
+	return &Coder{Config: cfg, all: fair.NewPool(max(cfg.Memory, ownMemory)), own: fair.NewPool(ownMemory),
+		cores: fair.NewPool(int64(max(3*runtime.GOMAXPROCS(0)/2, 2)))}
 }
 
 // Register adds the route that Client calls.
@@ -100,24 +110,27 @@ func (o order) isValid() bool {
 // fill returns an order's result.
 func (c *Coder) fill(ctx context.Context, k feed.Key, o order) (result []byte, err error) {
 	if o.Request != nil {
-		if result = c.feed.Recall(ctx, k); result != nil {
+		if result = c.Feed.Recall(ctx, k); result != nil {
 			servedBytes.WithLabelValues("feed").Add(float64(o.Request.Len()))
 			return result, nil
 		}
 	}
-	j, err := c.open(ctx, o)
-	if err != nil {
-		return nil, err
+	result, err = c.work(ctx, o)
+	if errors.Is(err, bundleread.ErrGone) { // as when a new upload has just become a patch
+		result, err = c.work(ctx, o)
 	}
-	seen := c.cluster.LastCommand()
-	if result, err = c.work(ctx, o.User, j); err == nil && o.Request != nil {
-		c.feed.Remember(k, result, seen)
+	if err == nil && o.Request != nil {
+		c.Feed.Remember(k, result, c.Cluster.LastCommand())
 	}
 	return result, err
 }
 
 // work takes a core only once the job's bytes are in memory, unless they are too scattered to fit.
-func (c *Coder) work(ctx context.Context, user uint64, j *job) ([]byte, error) {
+func (c *Coder) work(ctx context.Context, o order) ([]byte, error) {
+	j, err := c.open(ctx, o)
+	if err != nil {
+		return nil, err
+	}
 	needs, err := j.needs()
 	if err != nil {
 		return nil, err
@@ -125,23 +138,42 @@ func (c *Coder) work(ctx context.Context, user uint64, j *job) ([]byte, error) {
 	size, err := j.src.Size(needs)
 	if err != nil {
 		return nil, err
-	} else if size > c.memory.Share() {
+	} else if size > c.own.Share() {
 		needs, size = nil, 0
 	}
-	size = max(size, patch.BlockLen)
-	if err := c.memory.Acquire(ctx, user, size); err != nil {
+	release, err := c.reserve(ctx, o.User, max(size, patch.BlockLen))
+	if err != nil {
 		return nil, err
 	}
-	defer c.memory.Release(user, size)
+	defer release()
 	defer j.src.Close()
 	if err := j.src.Load(needs); err != nil {
 		return nil, err
 	} else if j.request == nil {
 		return j.read()
 	}
-	if err := c.cores.Acquire(ctx, user, 1); err != nil {
+	if err := c.cores.Acquire(ctx, o.User, 1); err != nil {
 		return nil, err
 	}
-	defer c.cores.Release(user, 1)
-	return j.code(func() { c.way.YieldCores(ctx) })
+	defer c.cores.Release(o.User, 1)
+	return j.code(func() { c.Way.YieldCores(ctx) })
+}
+
+// reserve waits for memory.
+func (c *Coder) reserve(ctx context.Context, user uint64, size int64) (release func(), _ error) {
+	if err := c.all.Acquire(ctx, user, size); err != nil {
+		return nil, err
+	}
+	giveBack := func() { c.Spare.Release(size) }
+	if !c.Spare.TryAcquire(size) {
+		if err := c.own.Acquire(ctx, user, size); err != nil {
+			c.all.Release(user, size)
+			return nil, err
+		}
+		giveBack = func() { c.own.Release(user, size) }
+	}
+	return func() {
+		giveBack()
+		c.all.Release(user, size)
+	}, nil
 }

@@ -42,13 +42,13 @@ func (c *Coder) open(ctx context.Context, o order) (*job, error) {
 			hashes, named[s.Bundle] = append(hashes, s.Bundle), true
 		}
 	}
-	lineage, err := remote.ReadEach(ctx, c.cluster, hashes, func(some []xet.Hash) catalog.Query[[]storage.Described] {
+	lineage, err := remote.ReadEach(ctx, c.Cluster, hashes, func(some []xet.Hash) catalog.Query[[]storage.Described] {
 		return storage.GetLineage{Hashes: some}
 	})
 	if err != nil {
 		return nil, err
 	}
-	j, indexes := &job{src: c.bundles.Source(ctx), request: o.Request}, map[xet.Hash]*pack.Index{}
+	j, indexes := &job{src: c.Bundles.Source(ctx), request: o.Request}, map[xet.Hash]*pack.Index{}
 	defer j.src.Close()
 	for _, d := range lineage {
 		if d.Generation.Ref.Gen != 0 {
