@@ -5,17 +5,21 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"golang.org/x/sync/semaphore"
+
 	"granary/internal/bundleread"
 	"granary/internal/catalog/remote/remotetest"
 	"granary/internal/catalog/storage"
 	"granary/internal/must"
 	"granary/internal/piece"
 	"granary/internal/shardio"
+	"granary/internal/stager/catchup"
+	"granary/internal/stager/feed"
 	"granary/internal/stager/hashrelay"
 	"granary/internal/stager/kept"
 )
 
-// Stager stores copies and hashes them, but runs no jobs.
+// Stager stores copies, hashes them and codes for servers, but runs no jobs.
 type Stager struct {
 	storage.Node
 	Dir    string
@@ -31,6 +35,7 @@ func newStager(t testing.TB, control *remotetest.Control, name string) *Stager {
 	store.Register(mux)
 	s.Hasher = hashrelay.NewWorker(bundleread.New(c, shardio.New(c)), shelf, c.Roster, 0)
 	s.Hasher.Register(mux)
+	catchup.NewCoder(catchup.Config{Cluster: c, Bundles: bundleread.New(c, shardio.New(c)), Feed: feed.NewStore(store), Spare: semaphore.NewWeighted(0)}).Register(mux)
 	peer := control.Serve(t, name, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if intercept := s.Intercept.Load(); intercept != nil {
 			(*intercept)(w, r, mux)
