@@ -259,6 +259,8 @@ const (
 	ForwardMovesKeepHistory = V7
 	// ExceptionsIgnoreCase also excepts a regular file from a rule for large files that matches it only where git ignores case.
 	ExceptionsIgnoreCase = V7
+	// UndosFollowTheirChange has an undo ask for force after any later change to its ref, wherever that led: see trash/refstates.go.
+	UndosFollowTheirChange = V8
 )
 
 // What version 8 changed.
@@ -271,4 +273,8 @@ const (
 	QueriesCanBeAwaited = V8
 	// PreparationsOutlastOutages judges no bundle again while the same nodes are down: see files.PrepareFiles.
 	PreparationsOutlastOutages = V8
+	// StepsSayIfTheyArePrepared spares their commits a command: see parts.Joined.
+	StepsSayIfTheyArePrepared = V8
+	// CommitsAreDeclared has each upload's commit record all the files that it named: see revisions/declared.go.
+	CommitsAreDeclared = V8
 )

@@ -51,6 +51,7 @@ func TestTwoRestoresAreNotTakenForOne(t *testing.T) {
 	})
 	must(t, c.Wipe(controls[1]))
 	must(t, c.Revive(controls[1]))
+	must(t, c.Reinstate())
 	restartStagersAndGateways(t, c)
 	expectIntact(t, c, cp)
 }
