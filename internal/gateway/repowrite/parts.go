@@ -109,7 +109,7 @@ func (w Writer) commitJoined(cmd parts.Commit, step parts.Joined) (none parts.St
 	}
 	large := sumsOf(step.Changes, isWorthPreparing)
 	w.prepared = step.Prepared
-	for read := headReader(api.Fresh); ; read = api.Read {
+	for read := headReader(api.Fresh[revisions.Commit]); ; read = api.Read {
 		w, head, err := w.atStart(read)
 		if err != nil {
 			return none, err
