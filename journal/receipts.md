@@ -36,6 +36,24 @@ A bundle that came whole is late as before, since staging it plain is cheap.
 
 The price: a bundle that is stuck while its stager works for others waits 30 s. A second holder is the cure for that.
 
+**The commit** was about 25 hops in turn after the last bundle, and on real machines a hop takes 5 to 15 ms.
+
+| Change | Hops saved |
+|---|---|
+| A patched file is prepared when it is recorded, and the leader says with the joined parts whether anything is left | One for each 128 bundles: 17 at full size |
+| What is left is prepared in eight lanes. A preparation holds while exactly the same nodes are down | With a dead stager, every commit judged all bundles twice |
+| Waiting ranks share a query that the leader holds until a command of their step has changed its answer | Two polls of 20 ms |
+| The roll call is passed on and answered without reading the step first, and the head is a cached read | Four |
+
+Waking held queries after every command would cost the leader a core with 21 runs. So commands and queries name a topic.
+
+A rank that has a base says so in its preupload, and the gateway then loads no chunk tables for it. For other clients one preupload loads them for all.
+
+With the waste gone, a window of 256 bundles can turn to the gateway at once, as for a fork. Each would take its memory in three steps, and all could wait for each other. So rebuilding takes turns.
+
+**Left as it is.** Each bundle's token check still waits for a confirmation, which is 15 calls a GB. Sharing them on a beat of 50 ms would add half of that to the last bundle.
+And a commit is still refused, and tops up first, if a host of any base is down at that moment. Only counted copies of live bases can end that.
+
 ## Measured
 
 One machine, four shared cores, 1.5 GB in 24 bundles and 8 files from 4 ranks, the third step, one run each. Trust the counts.

@@ -62,6 +62,17 @@ func (h handmade) send(t *testing.T, gateways []*hubcall.Upload) error {
 	return gateways[0].SendManifest(t.Context(), xet.AppendManifest(nil, []xet.File{h.File}, listings))
 }
 
+// commit commits the file, which has been sent, and checks what is served.
+func (h handmade) commit(p pusher, data []byte) {
+	added := []hubapi.Added{{Path: "model.bin", Size: int64(len(data)), SHA256: fmt.Sprintf("%x", h.SHA256)}}
+	header := hubapi.PartHeader{Parts: 1, Sender: hubapi.Sender{Step: added[0].SHA256, ID: h.SHA256[:16]}}
+	state, err := p.hub(repo).SendPart(p.t.Context(), "main", header, "by hand", added, nil)
+	must(p.t, err)
+	_, err = p.hub(repo).AwaitPart(p.t.Context(), "main", hubapi.PartWait{Sender: header.Sender, Confirm: state.Call})
+	must(p.t, err)
+	p.serves(repo, contents{"model.bin": data})
+}
+
 // patchingByHand pushes a base of so many bytes. It returns an upload at each gateway, and a maker of other versions.
 func patchingByHand(t *testing.T, c *cluster.Cluster, size int) (p pusher, gateways []*hubcall.Upload, another func() ([]byte, handmade)) {
 	p, base, step := newPusher(t, c), noise(1, size), byte(0)
@@ -86,7 +97,7 @@ func patchingByHand(t *testing.T, c *cluster.Cluster, size int) (p pusher, gatew
 
 func TestGatewaysAskAboutAStepsFilesAndNotItsBundles(t *testing.T) {
 	c := start(t)
-	_, gateways, another := patchingByHand(t, c, files.PrepareFrom)
+	p, gateways, another := patchingByHand(t, c, files.PrepareFrom)
 	calls := func(op string) float64 {
 		return metric(t, c.Nodes("control"), fmt.Sprintf("granary_catalog_request_seconds_count{op=%q}", op))
 	}
@@ -107,7 +118,12 @@ func TestGatewaysAskAboutAStepsFilesAndNotItsBundles(t *testing.T) {
 		} else if int(asked-askedBefore) > len(gateways)+1 {
 			return missed(t, late() > 0, "the leader heard of one file %v times", asked-askedBefore)
 		}
-		await(t, c, func(cluster.Status) bool { return calls("PrepareFiles") > preparedBefore }) // with no commit in sight
+		const steps = 2                                                                                 // for its 168 bundles
+		await(t, c, func(cluster.Status) bool { return calls("PrepareFiles") >= preparedBefore+steps }) // with no commit in sight
+		h.commit(p, next)
+		if n := calls("PrepareFiles") - preparedBefore; n > steps {
+			return missed(t, late() > 0, "the file took %v commands to prepare", n)
+		}
 		return ""
 	})
 }
@@ -131,13 +147,7 @@ func TestFalseWaypointsAndClaimsRecordNoWrongSum(t *testing.T) {
 	next, misled := another()
 	misled.bundles[7][0].Waypoints[1][0]++
 	must(t, misled.send(t, gateways))
-	added := []hubapi.Added{{Path: "model.bin", Size: int64(len(next)), SHA256: fmt.Sprintf("%x", misled.SHA256)}}
-	header := hubapi.PartHeader{Parts: 1, Sender: hubapi.Sender{Step: "misled", ID: []byte{1}}}
-	state, err := p.hub(repo).SendPart(t.Context(), "main", header, "misled", added, nil)
-	must(t, err)
-	_, err = p.hub(repo).AwaitPart(t.Context(), "main", hubapi.PartWait{Sender: header.Sender, Confirm: state.Call})
-	must(t, err)
-	p.serves(repo, contents{"model.bin": next})
+	misled.commit(p, next)
 }
 
 // No stager takes the patches of a fork, so the gateway rebuilds every one.

@@ -39,6 +39,17 @@ func (r fileRow) wasPreparedInThisOutage(v *catalog.View) bool {
 	return v.Has(catalog.PreparationsOutlastOutages) && r.Prepared.Down != 0 && r.Prepared.Down == r.downDigest(v)
 }
 
+func (r fileRow) isPrepared(v *catalog.View, recipe Recipe) bool {
+	return r.Prepared.vouches(v, recipe, Uploaded) && (!v.AnyDown() || r.wasPreparedInThisOutage(v))
+}
+
+// IsPrepared reports whether PrepareFiles would find nothing to do for a file.
+func IsPrepared(v *catalog.View, repo catalog.RepoID, sum catalog.SHA256) bool {
+	row, _ := fileRows.Get(v, Key(repo, sum))
+	recipe, _ := recipes.Get(v, Key(repo, sum))
+	return row.isPrepared(v, recipe)
+}
+
 // PrepareFrom is the size from which a file is prepared before each of its commits. A smaller one has too few bundles to
 // gain by it.
 const PrepareFrom = 64 << 20
@@ -77,7 +88,7 @@ func (c PrepareFiles) Apply(tx *catalog.Tx) (out Stepped, _ error) {
 		}
 		recipe, _ := recipes.Get(tx.View, k)
 		p := &row.Prepared
-		if p.vouches(tx.View, recipe, Uploaded) && (!tx.AnyDown() || row.wasPreparedInThisOutage(tx.View)) {
+		if row.isPrepared(tx.View, recipe) {
 			room -= len(recipe.Bundles) / stepBundles // for reading the recipe
 			continue
 		}

@@ -23,11 +23,16 @@ import (
 )
 
 // AtStart returns the commit that a step builds on, and a writer at its ref. That is main if the step is to make its branch.
-func (w Writer) AtStart() (Writer, revisions.Commit, error) {
-	head, err := api.Read(w.Lookup, committing.MayCommit{User: w.User, Repo: w.Repo, Rev: w.Rev})
+func (w Writer) AtStart() (Writer, revisions.Commit, error) { return w.atStart(api.Fresh) }
+
+// headReader is api.Fresh, which knows the head as of the request's arrival, or api.Read.
+type headReader func(api.Lookup, catalog.Query[revisions.Commit]) (revisions.Commit, error)
+
+func (w Writer) atStart(read headReader) (Writer, revisions.Commit, error) {
+	head, err := read(w.Lookup, committing.MayCommit{User: w.User, Repo: w.Repo, Rev: w.Rev})
 	if catalog.CodeOf(err) == trees.RevisionNotFound {
 		w.Rev = "main"
-		head, err = api.Read(w.Lookup, committing.MayCommit{User: w.User, Repo: w.Repo, Rev: w.Rev})
+		head, err = read(w.Lookup, committing.MayCommit{User: w.User, Repo: w.Repo, Rev: w.Rev})
 	}
 	return w, head, err
 }
@@ -103,8 +108,9 @@ func (w Writer) commitJoined(cmd parts.Commit, step parts.Joined) (none parts.St
 		return none, err
 	}
 	large := sumsOf(step.Changes, isWorthPreparing)
-	for {
-		w, head, err := w.AtStart()
+	w.prepared = step.Prepared
+	for read := headReader(api.Fresh[revisions.Commit]); ; read = api.Read {
+		w, head, err := w.atStart(read)
 		if err != nil {
 			return none, err
 		}
