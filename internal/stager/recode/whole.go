@@ -101,11 +101,10 @@ func (r WholeReceiver) lean(ctx context.Context, src *bundleread.Source, b leade
 // receive gives the patch a pack of its own. The stock client sends few bundles at a time, so waiting for others would slow it.
 func (r WholeReceiver) receive(ctx context.Context, whole Whole, frames io.Reader) (none bundle.Ref, _ error) {
 	defer r.Way.Take()()
-	t := r.newTask(r.backlog.add(whole.Flow, int64(max(whole.Table.DecodedOffset(whole.Table.Chunks()), 1))), uint64(whole.User.Share()))
+	t := r.newTask(work{}, uint64(whole.User.Share()))
 	defer t.room.shrinkTo(0)
 	stages := BeginStages()
 	member, err := r.codeWhole(bundleread.Retaining(bundleread.WithoutHosts(piece.ForUser(ctx))), whole, frames, t, stages)
-	t.end()
 	stages.Done("code")
 	if errors.Is(err, errLittleGain) || errors.Is(err, errNewBase) {
 		leftPlain.WithLabelValues(err.Error()).Inc()
@@ -147,6 +146,9 @@ func (r WholeReceiver) codeWhole(ctx context.Context, whole Whole, frames io.Rea
 		return nil, err
 	}
 	stages.Done("receive")
+	// It joins the backlog only now, since it could not have kept a core busy before.
+	t.work = r.backlog.add(whole.Flow, int64(max(whole.Table.DecodedOffset(whole.Table.Chunks()), 1)))
+	defer t.end()
 	src.Hold(whole.Hash, pack.Stored{Table: whole.Table, Body: body})
 	member, err := t.makeInOneTry(ctx, src, whole, leaning, stages)
 	if err == nil && leaning.NeedsNewBase(member) {
