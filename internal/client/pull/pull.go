@@ -58,9 +58,13 @@ type Puller struct {
 	hashed                 assemble.Hashed
 	spares                 spare.Stock
 	spools                 patching.Spools
-	seat                   *folder.Seat                    // nil unless Reload is set
-	loaded                 atomic.Value                    // see lastLoaded
-	followed               atomic.Pointer[folder.Revision] // what Follow last switched to
+	warm                   struct {
+		connections int
+		until       time.Time
+	} // see expectSteps
+	seat     *folder.Seat                    // nil unless Reload is set
+	loaded   atomic.Value                    // see lastLoaded
+	followed atomic.Pointer[folder.Revision] // what Follow last switched to
 }
 
 // Progress counts the bytes of the files that are being pulled.
@@ -134,6 +138,8 @@ type job struct {
 	earlier *reload
 	// beforeSwitch, if set, is given resolve's result once every file has been checked, and can call the switch off.
 	beforeSwitch func(context.Context, progress.Head) error
+	// nearlyDone, if set, is called when the last piece of a patch has come.
+	nearlyDone func()
 	// giveUpPrepared, if set, lets the job have the room of a prepared commit. It reports whether there was one.
 	giveUpPrepared func() bool
 	// filledTheDisk says that a try ran out of room although the disk seemed to have enough. Later ones save no patches for peers.

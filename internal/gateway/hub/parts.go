@@ -14,18 +14,13 @@ import (
 	"granary/internal/catalog/remote"
 	"granary/internal/catalog/repos/parts"
 	"granary/internal/client/hubapi"
-	"granary/internal/clock"
 	"granary/internal/format/gitobj"
 	"granary/internal/gateway/api"
 	"granary/internal/gateway/repowrite"
 )
 
-const (
-	// partWait is the longest that a request waits for news of its step.
-	partWait = 10 * time.Second
-	// stepPoll is how often a gateway asks the leader about a step, however many of its senders are waiting there.
-	stepPoll = 20 * time.Millisecond
-)
+// partWait is the longest that a request waits for news of its step.
+const partWait = 10 * time.Second
 
 func (c *call) sender(s hubapi.Sender) (out parts.Sender) {
 	out.Step, out.Part = parts.Step{User: c.caller.ID, Repo: c.repo.ID, Rev: c.rev(), Name: s.Step}, s.Part
@@ -77,38 +72,52 @@ func (c *call) readPartHeader(body io.Reader) (header hubapi.PartHeader, _ error
 	return header, err
 }
 
-func (c *call) awaitPart(req hubapi.PartWait) error {
+func (c *call) awaitPart(req hubapi.PartWait) (err error) {
 	answer := parts.Confirm{Sender: c.sender(req.Sender)}
 	copy(answer.Call[:], req.Confirm)
-	state, err := api.Read(c.Lookup, parts.GetState{Sender: answer.Sender})
-	if answer.IsAwaited(state) && !answer.IsLast(state) {
-		state, err = inAnyOrder(c, answer)
+	var state parts.State
+	if len(req.Confirm) > 0 {
+		state, err = inAnyOrder(c, answer) // it changes nothing unless the step waits for it
+	} else {
+		state, err = api.Read(c.Lookup, parts.GetState{Sender: answer.Sender})
 	}
 	switch isOver := state.Call == (parts.Call{}); {
 	case answer.IsLast(state):
 		return c.replyPart(c.writer().CommitParts(answer))
 	case !isOver && !state.Asks(answer.Part):
-		c.awaitCall(answer.Step, state)
+		// After a wait for parts, the news is nearly always a roll call. If it is not, the answer to it brings the real state.
+		if now := c.awaitCall(answer.Step, state); now != (parts.Call{}) && lacksParts(state) {
+			return c.reply(hubapi.PartState{Call: now[:]})
+		}
 		state, err = api.Read(c.Lookup, parts.GetState{Sender: answer.Sender})
 	}
 	return c.replyPart(state, "", err)
 }
 
-// awaitCall returns once the step has ended or calls the roll anew, or after partWait.
-func (c *call) awaitCall(step parts.Step, seen parts.State) {
+func lacksParts(s parts.State) bool { return len(s.Missing)+len(s.Withdrawn) > 0 }
+
+// awaitCall returns the step's new call once it has ended or calls the roll anew, or zero after partWait.
+// All who wait here for the same news share a question.
+func (c *call) awaitCall(step parts.Step, seen parts.State) (none parts.Call) {
 	ctx, cancel := context.WithTimeout(c.Request.Context(), partWait)
 	defer cancel()
+	known := seen.Call
+	if lacksParts(seen) {
+		known = parts.Call(seen.Opener)
+	}
 	for ctx.Err() == nil {
-		now, err, _ := c.stepPolls.Do(fmt.Sprintf("%#v", step), func() (any, error) {
+		now, err, _ := c.stepWaits.Do(fmt.Sprintf("%#v %x", step, known), func() (any, error) {
 			ctx, cancel := context.WithTimeout(context.Background(), partWait)
 			defer cancel()
-			clock.Sleep(ctx, stepPoll)
-			return remote.Peek(ctx, c.Cluster, parts.GetCall{Step: step})
+			return remote.Await(ctx, c.Cluster, parts.GetCall{Step: step}, known)
 		})
-		if err != nil || now != parts.Call(seen.Opener) && now != seen.Call {
-			return
+		if err != nil {
+			break
+		} else if known = now.(parts.Call); known != parts.Call(seen.Opener) && known != seen.Call {
+			return known
 		}
 	}
+	return none
 }
 
 func (c *call) withdrawPart(req hubapi.Sender) error {
