@@ -265,7 +265,7 @@ const (
 
 // What version 8 changed.
 const (
-	// StagersKeepTheFeed lets nodes call the routes of package feed.
+	// StagersKeepTheFeed lets nodes call the routes of packages feed and catchup.
 	StagersKeepTheFeed = V8
 	// PiecesAreRecords lets a pull ask for a whole bundle's patch at once, and for lists of small pieces: see package pullpatch.
 	PiecesAreRecords = V8
