@@ -38,9 +38,13 @@ A stager there gets only eight bundles, so the counts for each GB are far from t
 
 `hf upload` of a step of 0.4 GB took a median of 4.1 s before and 3.9 s after, in eight turns on two clusters.
 
+On separate machines, with 106 bundles for each stager and the first six changes, a pack still held only 4 to 10, and 530 bundles took 326 lookups.
+The ranks took 4 to 8 s to read, so bundles came one by one, and a stager often had none left to wait for. It cannot tell such a gap from a step's end.
+Full packs then need the trainer to say that more is coming.
+
 ## Why stagers send more in later steps
 
-We suspected top-ups, since a host restarts every 1.5 s. But a restart is over before the host is found down, and those ten calm steps had two repairs.
+We suspected top-ups, since a host restarts every 1.5 s. But the ten calm steps above had two repairs. On separate machines, seven steps of 35 GB had 79, which by arithmetic is under a tenth of what stagers sent.
 The stored patch is what grows. In twelve steps of 1 GB, the trainer always sent 9.6 MB, and the packs took 9, 9, 15, 21, 10, 17, 18, 33, 11, 18, 18 and 22 MB.
 Each pack crosses links five times, and the feed's copy once. So the goal of ten times the patch is met only while a pack is under 1.8 times the patch.
 Reads of other stagers' packs added up to 45 MB a step, and are gone.
