@@ -36,7 +36,7 @@ func (w *lastWalk) keepStretch(stretch stretch) {
 				doubt.explain(s, later)
 			}
 		}
-		if !s.isPart && !s.isRepeat {
+		if !s.isPart && !s.isRepeat && (s.before != nil || len(w.kept) > before) { // One that is sent once, such as a result, is no later version.
 			newer++
 		}
 		later = append(later, s)

@@ -313,7 +313,7 @@ func TestARuleSaysWhereItKeepsMore(t *testing.T) {
 		"a=1, a=2, a=3, a=4":                                 nil,
 		"x/a=1, y/a=2, z/a=3":                                nil,
 		"a=1 s:s, a=2, a=3, a=4":                             {{Branch: "main", Uploads: 1, Why: fmt.Sprintf(lacks, "s")}},
-		"1/a=1, @run -1 2/a=2, @run -2 3/a=3, @run -3 4/a=4": {{Branch: "run", Uploads: 2, Why: fmt.Sprintf(lacks, "3/a")}},
+		"1/a=1, @run -1 2/a=2, @run -2 3/a=3, @run -3 4/a=4": {{Branch: "run", Uploads: 1, Why: fmt.Sprintf(lacks, "2/a")}},
 		"a=1a, b=1b, a=2a, b=2b, a=3a, b=3b":                 {{Branch: "main", Uploads: 4, InPieces: true, Why: fmt.Sprintf(pieces, "b")}},
 	} {
 		r := catalogtest.New(t)
