@@ -259,14 +259,22 @@ const (
 	ForwardMovesKeepHistory = V7
 	// ExceptionsIgnoreCase also excepts a regular file from a rule for large files that matches it only where git ignores case.
 	ExceptionsIgnoreCase = V7
+	// UndosFollowTheirChange has an undo ask for force after any later change to its ref, wherever that led: see trash/refstates.go.
+	UndosFollowTheirChange = V8
 )
 
 // What version 8 changed.
 const (
-	// StagersKeepTheFeed lets nodes call the routes of package feed.
+	// StagersKeepTheFeed lets nodes call the routes of packages feed and catchup.
 	StagersKeepTheFeed = V8
+	// PiecesAreRecords lets a pull ask for a whole bundle's patch at once, and for lists of small pieces: see package pullpatch.
+	PiecesAreRecords = V8
 	// PatchesHaveReceipts lets a gateway ask stagers what they have hashed of pushed patches: see stager/hashrelay/receipt.go.
 	PatchesHaveReceipts = V8
 	// CommitsAreDeclared has each upload's commit record all the files that it named: see revisions/declared.go.
 	CommitsAreDeclared = V8
+	// QueriesCanBeAwaited lets the leader hold an answer until it changes: see remote.Await.
+	QueriesCanBeAwaited = V8
+	// PreparationsOutlastOutages judges no bundle again while the same nodes are down: see files.PrepareFiles.
+	PreparationsOutlastOutages = V8
 )

@@ -76,6 +76,7 @@ func TestControlDisksFromBeforeACompactionCostNoFileForGood(t *testing.T) {
 
 			granary(t, c, "control", "restore", keyFlag(c), "--dir", c.NodeDir(controls[0]), "--hosts", seed.Name+"="+seed.PeerURL, "--backup", good)
 			must(t, c.Revive(controls...))
+			must(t, c.Reinstate())
 			restartStagersAndGateways(t, c)
 			await(t, c, cluster.Whole)
 			granary(t, c, "fsck")
