@@ -30,6 +30,14 @@ We played 400 generated projects and 602 generated jobs against each.
 Two more margins came from failures. An upload that stays keeps the next, if that replaced none of its files: one project sent its state to `optim/` after cut weights.
 And each large file keeps its last N versions, since a folder that is pushed again with only new predictions is, by the rule, a new checkpoint.
 
+## What a tester found
+
+A model that wrote none of it compared the rule with the last release, and wrote most of these fixes.
+
+- **A loss.** Three ranks pushed to folders of their own, and the first died. Keeping only the next upload is enough for two ranks. Now those that follow stay too, until a large file comes round again. The generated jobs had missed it.
+- **Everything stayed** for a folder with over 1,024 unchanged files that grows, since the list is a moving window, and pictures pushed frozen weights off it. A full list now asks only for its weights, and has the largest files first.
+- **Everything stayed** if a part of an upload had a frozen file and small ones that change. Once an upload has ended, its last commit now stands for its parts.
+
 ## History from before version 8
 
 Such a commit, like a merge, does not say what it named. It counts only if it wrote or named every large file of its tree, apart from results and its own other steps. Otherwise it needs all of those from later checkpoints.

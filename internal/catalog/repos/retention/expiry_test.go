@@ -20,6 +20,7 @@ import (
 	"granary/internal/catalog/repos/policies"
 	"granary/internal/catalog/repos/repostest"
 	"granary/internal/catalog/repos/retention"
+	"granary/internal/catalog/repos/revisions"
 	"granary/internal/catalog/repos/trees"
 	"granary/internal/must"
 )
@@ -42,7 +43,7 @@ func history(r *catalogtest.Rig, repo catalog.RepoID, commits []string) (content
 		if len(rest) > 0 && strings.Contains(rest[0], "#2") && !strings.HasPrefix(text, " =") {
 			var paths []string
 			for _, word := range strings.Fields(text + rest[0]) {
-				if path, _, adds := strings.Cut(word, "="); adds {
+				if path, _, adds := strings.Cut(strings.Replace(word, ":", "=", 1), "="); adds {
 					paths = append(paths, path)
 				}
 			}
@@ -144,6 +145,7 @@ func TestWhatARuleTakes(t *testing.T) {
 		"pieces, and then whole checkpoints":       {last(1), "a=1a, b=1b, a=2a b=2b, a=3a b=3b, a=4a b=4b", "1a 1b 2a 2b 3a 3b"},
 		"a part of a rank more":                    {last(1), "a=1a b=1b, a=2a b=2b c=2c, a=3a b=3b", "1a 1b"},
 		"uploads to folders of their own":          {last(1), "0/a=1a, 1/a=1b, -0 -1, 0/a=2a, 1/a=2b, -0 -1, 1/a=3b, -1, 1/a=4b", "1a 1b 3b"},
+		"the first of four ranks dies":             {last(1), "p/a=1p, q/a=1q, r/a=1r, s/a=1s, q/a=2q, r/a=2r, s/a=2s, q/a=3q, r/a=3r, s/a=3s, q/a=4q, r/a=4r, s/a=4s", "2q 2r 2s 3q"},
 		"shards named after their steps":           {last(1), "r0_1=1a, r1_1=1b, -r0_1 -r1_1, r0_2=2a, -r0_2, r0_3=3a", ""},
 		"weights and states that die in turn":      {last(1), "m.pt=1, o.bin=o1, o.bin=o2, m.pt=3, o.bin=o4, m.pt=5", ""},
 		"results are no pieces":                    {last(1), "m.pt=1, r.mp4=r1, m.pt=2, r.mp4=r2, m.pt=3, r.mp4=r3", "1 2 r1"},
@@ -192,6 +194,7 @@ func TestWhatARuleTakes(t *testing.T) {
 		"a frozen file that is named each time":    {last(2), "a=1 t=t, a=2 t=t, a=3 t=t, a=4 t=t", "1 2"},
 		"a folder in which only results change":    {last(2), "a=1 r=r1, a=2 r=r2, a=2 r=r3, a=2 r=r4", "r1 r2"},
 		"a score after each checkpoint":            {last(2), "a=1, s:s1, a=2, s:s2, a=3, s:s3, s:s4, s:s5", "1"},
+		"a part whose large file never changes":    {last(2), "t=t s:s1, #2 a=1, t=t s:s2, #2 a=2, t=t s:s3, #2 a=3, t=t s:s4, #2 a=4", "1 2"},
 		"age counts from being replaced":           {retention.Expiry{Rule: policies.Rule{Within: 36 * time.Hour}}, "a=1, a=2, readme, readme, a=3, readme", "1"},
 		"either part of a rule keeps a file":       {retention.Expiry{Rule: policies.Rule{Last: 3, Within: time.Hour}}, "a=1, a=2, a=3, a=4", "1"},
 	} {
@@ -302,6 +305,22 @@ func TestAgeCountsFromTheDeletionOfABranchThatHadItsOwnCommits(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+func TestAFolderThatOutgrowsTheListOfUnchangedFilesGivesItsSpaceBack(t *testing.T) {
+	for _, sample := range []string{" s/%d.json:s", " s/%d.png=s"} {
+		var commits []string
+		samples, count := "", 0
+		for step := 1; step <= 4; step++ {
+			for ; count < revisions.MaxUnchanged+2*step; count++ {
+				samples += fmt.Sprintf(sample, count)
+			}
+			commits = append(commits, fmt.Sprint("vae.pt=frozen m.pt=", step, samples))
+		}
+		if got := takenAfter(t, retention.Expiry{Rule: policies.Rule{Last: 1}}, commits); got != "2 3" {
+			t.Errorf("with%s, the rule took %q", sample, got)
+		}
 	}
 }
 
