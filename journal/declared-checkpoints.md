@@ -30,6 +30,11 @@ We played 400 generated projects and 602 generated jobs against each.
 Two more margins came from failures. An upload that stays keeps the next, if that replaced none of its files: one project sent its state to `optim/` after cut weights.
 And each large file keeps its last N versions, since a folder that is pushed again with only new predictions is, by the rule, a new checkpoint.
 
+An independent tester, which was a model, found two faults by playing jobs against this and the last release:
+
+- Keeping only the next upload sufficed for two ranks in folders of their own. With three, the last whole step went once the first rank had died. Now all the next uploads stay, until a large file comes round again.
+- In a folder with over 1,024 unchanged files that grew, no list had all of an earlier one's, so every step stayed. A full list now asks only for large files other than results, and the largest files are always on it.
+
 ## History from before version 8
 
 Such a commit, like a merge, does not say what it named. It counts only if it wrote or named every large file of its tree, apart from results and its own other steps. Otherwise it needs all of those from later checkpoints.

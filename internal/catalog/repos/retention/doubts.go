@@ -23,7 +23,7 @@ func (w *lastWalk) keepStretch(stretch stretch) {
 	doubt, newer := Doubt{Branch: stretch.branch}, 0
 	for _, n := range slices.Backward(stretch.commits) {
 		s, before := n.save, len(w.kept)
-		if s == nil || !s.stays() && (s.follows == nil || !s.follows.stays()) {
+		if s == nil || !s.stays() && !s.mayCompleteOneThatStays() {
 			continue
 		}
 		w.keep(n.root)

@@ -20,6 +20,7 @@ import (
 	"granary/internal/catalog/repos/policies"
 	"granary/internal/catalog/repos/repostest"
 	"granary/internal/catalog/repos/retention"
+	"granary/internal/catalog/repos/revisions"
 	"granary/internal/catalog/repos/trees"
 	"granary/internal/must"
 )
@@ -144,6 +145,7 @@ func TestWhatARuleTakes(t *testing.T) {
 		"pieces, and then whole checkpoints":       {last(1), "a=1a, b=1b, a=2a b=2b, a=3a b=3b, a=4a b=4b", "1a 1b 2a 2b 3a 3b"},
 		"a part of a rank more":                    {last(1), "a=1a b=1b, a=2a b=2b c=2c, a=3a b=3b", "1a 1b"},
 		"uploads to folders of their own":          {last(1), "0/a=1a, 1/a=1b, -0 -1, 0/a=2a, 1/a=2b, -0 -1, 1/a=3b, -1, 1/a=4b", "1a 1b 3b"},
+		"the first of four ranks dies":             {last(1), "p/a=1p, q/a=1q, r/a=1r, s/a=1s, q/a=2q, r/a=2r, s/a=2s, q/a=3q, r/a=3r, s/a=3s, q/a=4q, r/a=4r, s/a=4s", "2q 2r 2s 3q"},
 		"shards named after their steps":           {last(1), "r0_1=1a, r1_1=1b, -r0_1 -r1_1, r0_2=2a, -r0_2, r0_3=3a", ""},
 		"weights and states that die in turn":      {last(1), "m.pt=1, o.bin=o1, o.bin=o2, m.pt=3, o.bin=o4, m.pt=5", ""},
 		"results are no pieces":                    {last(1), "m.pt=1, r.mp4=r1, m.pt=2, r.mp4=r2, m.pt=3, r.mp4=r3", "1 2 r1"},
@@ -302,6 +304,22 @@ func TestAgeCountsFromTheDeletionOfABranchThatHadItsOwnCommits(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+func TestAFolderThatOutgrowsTheListOfUnchangedFilesGivesItsSpaceBack(t *testing.T) {
+	for _, sample := range []string{" s/%d.json:s", " s/%d.png=s"} {
+		var commits []string
+		samples, count := "", 0
+		for step := 1; step <= 4; step++ {
+			for ; count < revisions.MaxUnchanged+2*step; count++ {
+				samples += fmt.Sprintf(sample, count)
+			}
+			commits = append(commits, fmt.Sprint("vae.pt=frozen m.pt=", step, samples))
+		}
+		if got := takenAfter(t, retention.Expiry{Rule: policies.Rule{Last: 1}}, commits); got != "2 3" {
+			t.Errorf("with%s, the rule took %q", sample, got)
+		}
 	}
 }
 

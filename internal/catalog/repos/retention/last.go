@@ -7,7 +7,8 @@ package retention
 //
 // Everything else can only keep more. A checkpoint that is not whole does not count: see complete.go. If other large files have
 // come into an upload's folders since the versions that it replaced, later checkpoints must name those too. A tag names them.
-// And an upload that stays keeps the next one too, if that has replaced none of its large files.
+// And an upload that stays keeps the next one too, if that has replaced none of its large files. So it does with those after that,
+// until some large file comes round again, since they may be the other ranks of its step.
 
 import (
 	"maps"
@@ -33,10 +34,17 @@ type save struct {
 	isPart     bool            // of an upload that had not ended
 	isRepeat   bool            // it equals one of the last N
 	follows    *save           // the one just before it, if it still has all the large files of that
+	round      uint64          // no large file has been written twice after the commit with this Seq
+	anchor     *save           // the last that stays among those that lead to it by follows
 	beside     string          // a file that it needs, and did not name
 }
 
 func (s *save) stays() bool { return s.replacedOn < s.node.heads }
+
+// mayCompleteOneThatStays reports whether the upload may be a later piece of the same step as one that stays.
+func (s *save) mayCompleteOneThatStays() bool {
+	return s.anchor != nil && (s.anchor == s.follows || s.anchor.node.seq > s.round)
+}
 
 // lastWalk applies Rule.Last to some branches.
 type lastWalk struct {
@@ -79,6 +87,12 @@ func (p *Planner) keepLast(last int, branches []revisions.Ref, tagged map[gitobj
 			p.kept[*s.log] = true
 		}
 	}
+	for _, s := range w.saves {
+		s.anchor = s.follows
+		if s.follows != nil && !s.follows.stays() {
+			s.anchor = s.follows.anchor
+		}
+	}
 	for _, s := range stretches {
 		w.keepStretch(s)
 	}
@@ -119,7 +133,7 @@ func (w *lastWalk) add(u *upload) {
 	} else if i := slices.IndexFunc(others, version.isLarge); i >= 0 && u.declared {
 		s.beside = others[i].path
 	}
-	s.shape, s.objection = w.shapeOf(needs, len(needs) > len(named)), w.objectTo(u, named)
+	s.shape, s.objection = w.shapeOf(u.withinReach(needs), len(needs) > len(named)), w.objectTo(u, named)
 	if s.objection == "" {
 		w.noteVersions(u.node, named)
 		if u.declared || len(others) == 0 {
@@ -133,7 +147,12 @@ func (w *lastWalk) add(u *upload) {
 	if before := w.latest; before != nil {
 		large := slices.DeleteFunc(slices.Clone(before.files), func(f version) bool { return !f.isLarge() })
 		if len(large) > 0 && w.missingFrom(w.root, large) == "" {
-			s.follows = before.node.save
+			s.follows, s.round = before.node.save, before.node.save.round
+		}
+	}
+	for _, f := range u.files {
+		if f.isLarge() && f.seq == u.node.seq {
+			s.round = max(s.round, f.written)
 		}
 	}
 	u.node.save = s

@@ -63,6 +63,7 @@ type upload struct {
 	since    map[string]uint64 // by folder, the Seq of the oldest version that it has replaced there, which is zero for a new file
 	declared bool              // all the files that it has named are known, which for a merge or under an earlier release they are not
 	finished bool
+	isCut    bool // it may have named more unchanged files than its commit lists
 }
 
 // visit takes the next commit of a branch.
@@ -83,7 +84,8 @@ func (w *lastWalk) visit(n *node) {
 			changed = append(changed, w.versionOf(d.Path, d.New))
 		}
 	}
-	u := &upload{node: n, files: append(changed, w.unchanged(c)...), since: replacedBy(changed), declared: c.Declared, finished: true}
+	u := &upload{node: n, files: append(changed, w.unchanged(c)...), since: replacedBy(changed), declared: c.Declared, finished: true,
+		isCut: len(c.Unchanged) == revisions.MaxUnchanged}
 	if c.Upload != 0 {
 		open, _ := revisions.UnfinishedAt(w.v, w.repo.ID, c.ID)
 		u.finished = !slices.ContainsFunc(open, revisions.Upload{ID: c.Upload}.Is)
@@ -125,6 +127,15 @@ func (w *lastWalk) unchanged(c revisions.Commit) (files []version) {
 		}
 	}
 	return files
+}
+
+// withinReach returns those of an upload's needs that later ones can be seen to meet. A full list has only the newest unchanged files,
+// so in a folder that grows, no later list has all of an earlier one's. The regular files and results in it are then not asked for.
+func (u *upload) withinReach(needs []version) []version {
+	if !u.isCut || u.before != nil {
+		return needs
+	}
+	return slices.DeleteFunc(slices.Clone(needs), func(f version) bool { return f.seq != u.node.seq && (!f.isLarge() || f.isResult) })
 }
 
 // replacedBy returns upload.since for the files that a commit has changed. In a folder with large ones, only those matter.

@@ -14,8 +14,11 @@ import (
 	"granary/internal/format/gitobj"
 )
 
-// A commit lists up to maxUnchanged files, if it was sent with no more than maxCompared changes.
-const maxUnchanged, maxCompared = 1024, 4096
+// MaxUnchanged is how many files a commit lists at most.
+const MaxUnchanged = 1024
+
+// maxCompared is the most changes with which a commit still lists any.
+const maxCompared = 4096
 
 // PathHash stands for a path in Commit.Unchanged.
 type PathHash uint64
@@ -37,7 +40,19 @@ func (c *Commit) Declare(forest *trees.Forest, seq uint64, sent []trees.Change) 
 			regular = append(regular, e)
 		}
 	}
-	c.Declared, c.Unchanged = len(large) <= maxUnchanged, hashPaths(append(large, regular...), maxUnchanged)
+	c.Declared = len(large) <= MaxUnchanged
+	if !c.Declared {
+		large = largestFirst(large, MaxUnchanged/4)
+	}
+	c.Unchanged = hashPaths(append(large, regular...), MaxUnchanged)
+}
+
+// largestFirst moves up to so many of the largest files to the front, so that newer samples do not push frozen weights off the list.
+func largestFirst(files []trees.TreeEntry, most int) []trees.TreeEntry {
+	bySize := slices.SortedFunc(slices.Values(files), func(a, b trees.TreeEntry) int { return cmp.Compare(b.Size, a.Size) })
+	least := bySize[most].Size
+	slices.SortStableFunc(files, func(a, b trees.TreeEntry) int { return cmp.Compare(max(b.Size, least), max(a.Size, least)) })
+	return files
 }
 
 // NoteUnchanged is what version 7 did in place of Declare, for a commit that the running command has made of a push.
