@@ -47,11 +47,6 @@ func (s *save) mayCompleteOneThatStays() bool {
 	return s.anchor != nil && (s.anchor == s.follows || s.anchor.node.seq > s.round)
 }
 
-// mayCompleteOneThatStays reports whether the upload may be a later piece of the same step as one that stays.
-func (s *save) mayCompleteOneThatStays() bool {
-	return s.anchor != nil && (s.anchor == s.follows || s.anchor.node.seq > s.round)
-}
-
 // lastWalk applies Rule.Last to some branches.
 type lastWalk struct {
 	*Planner
