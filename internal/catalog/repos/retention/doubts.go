@@ -23,7 +23,7 @@ func (w *lastWalk) keepStretch(stretch stretch) {
 	doubt, newer := Doubt{Branch: stretch.branch}, 0
 	for _, n := range slices.Backward(stretch.commits) {
 		s, before := n.save, len(w.kept)
-		if s == nil || !s.stays() && (s.follows == nil || !s.follows.stays()) {
+		if s == nil || !s.stays() && !s.mayCompleteOneThatStays() {
 			continue
 		}
 		w.keep(n.root)
@@ -36,7 +36,7 @@ func (w *lastWalk) keepStretch(stretch stretch) {
 				doubt.explain(s, later)
 			}
 		}
-		if !s.isPart && !s.isRepeat {
+		if !s.isPart && !s.isRepeat && (s.before != nil || len(w.kept) > before) { // One that is sent once, such as a result, is no later version.
 			newer++
 		}
 		later = append(later, s)
