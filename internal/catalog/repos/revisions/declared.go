@@ -49,7 +49,7 @@ func (c *Commit) Declare(forest *trees.Forest, seq uint64, sent []trees.Change) 
 
 // largestFirst moves up to so many of the largest files to the front, so that newer samples do not push frozen weights off the list.
 func largestFirst(files []trees.TreeEntry, most int) []trees.TreeEntry {
-	bySize := slices.SortedFunc(slices.Values(files), func(a, b trees.TreeEntry) int { return cmp.Compare(b.Size, a.Size) })
+	bySize := slices.SortedStableFunc(slices.Values(files), func(a, b trees.TreeEntry) int { return cmp.Compare(b.Size, a.Size) })
 	least := bySize[most].Size
 	slices.SortStableFunc(files, func(a, b trees.TreeEntry) int { return cmp.Compare(max(b.Size, least), max(a.Size, least)) })
 	return files
