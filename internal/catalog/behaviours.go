@@ -271,10 +271,12 @@ const (
 	PiecesAreRecords = V8
 	// PatchesHaveReceipts lets a gateway ask stagers what they have hashed of pushed patches: see stager/hashrelay/receipt.go.
 	PatchesHaveReceipts = V8
-	// CommitsAreDeclared has each upload's commit record all the files that it named: see revisions/declared.go.
-	CommitsAreDeclared = V8
 	// QueriesCanBeAwaited lets the leader hold an answer until it changes: see remote.Await.
 	QueriesCanBeAwaited = V8
 	// PreparationsOutlastOutages judges no bundle again while the same nodes are down: see files.PrepareFiles.
 	PreparationsOutlastOutages = V8
+	// StepsSayIfTheyArePrepared spares their commits a command: see parts.Joined.
+	StepsSayIfTheyArePrepared = V8
+	// CommitsAreDeclared has each upload's commit record all the files that it named: see revisions/declared.go.
+	CommitsAreDeclared = V8
 )

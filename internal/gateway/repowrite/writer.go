@@ -36,6 +36,8 @@ type Writer struct {
 	Store Store
 	User  catalog.UserID
 	Rev   string // the revision that the request names, if any
+
+	prepared bool // the files need no preparing before the first try at their commit
 }
 
 // Target says where the writer's files are stored.
@@ -68,8 +70,10 @@ func commitFilesAfter[R any](w Writer, step func() error, cmd catalog.Command[R]
 		if err := step(); err != nil {
 			return out, err
 		}
-		if err := ingest.Prepare(ctx, w.Cluster, w.Target(), large); err != nil {
-			return out, err
+		if try > 1 || !w.prepared {
+			if err := ingest.Prepare(ctx, w.Cluster, w.Target(), large); err != nil {
+				return out, err
+			}
 		}
 		out, err = api.Do(w.Lookup, cmd)
 		var failure error

@@ -4,8 +4,10 @@ package parts
 
 import (
 	"maps"
+	"slices"
 
 	"granary/internal/catalog"
+	"granary/internal/catalog/files"
 	"granary/internal/catalog/repos"
 	"granary/internal/catalog/repos/branching"
 	"granary/internal/catalog/repos/committing"
@@ -99,16 +101,27 @@ type GetJoined struct{ Step }
 type Joined struct {
 	Contents
 	Delete []string
+	// Prepared says that none of its files needs files.PrepareFiles now.
+	Prepared bool `cbor:",omitzero" since:"8"`
 }
 
 // Run implements Query.
 func (q GetJoined) Run(v *catalog.View) (Joined, error) {
+	all, err := q.join(v)
+	all.Prepared = v.Has(catalog.StepsSayIfTheyArePrepared) && !slices.ContainsFunc(all.Changes, func(c trees.Change) bool {
+		isLarge := c.Kind == trees.Large && c.Size >= files.PrepareFrom
+		return isLarge && (v.WorkDone() > catalog.QueryBudget/2 || !files.IsPrepared(v, q.Repo, c.SHA256))
+	})
+	return all, err
+}
+
+func (q GetJoined) join(v *catalog.View) (Joined, error) {
 	s, err := q.load(v)
 	if err != nil {
 		return Joined{}, err
 	}
 	all, err := s.joined(v)
-	return Joined{all, s.Delete}, err
+	return Joined{Contents: all, Delete: s.Delete}, err
 }
 
 // Commit is the last answer to a roll call, and commits the step. If it is refused, the step stays as it was.
@@ -147,7 +160,7 @@ func (c Commit) Apply(tx *catalog.Tx) (State, error) {
 			return err
 		}
 		if tx.Has(catalog.StepsFollowTheirBranch) {
-			c = c.caughtUp(tx.View, Joined{all, s.Delete}, head)
+			c = c.caughtUp(tx.View, Joined{Contents: all, Delete: s.Delete}, head)
 		}
 		made, err := c.asOne(all).Apply(tx)
 		if err != nil {
@@ -179,7 +192,7 @@ func (c Commit) asOne(all Contents) committing.MakeCommit {
 
 // RestsOn implements recovery.Resting.
 func (c Commit) RestsOn(v *catalog.View) []xet.Hash {
-	all, _ := GetJoined{c.Step}.Run(v) // Apply meets the same refusal
+	all, _ := GetJoined{c.Step}.join(v) // Apply meets the same refusal
 	return c.asOne(all.Contents).RestsOn(v)
 }
 
