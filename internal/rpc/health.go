@@ -13,7 +13,7 @@ type Health struct {
 	// Unwritable says why the disk takes no writes although it is not full. Capacity is then equal to Used.
 	Unwritable string `cbor:",omitzero"`
 
-	// Rebuilt counts the bytes that a stager has rebuilt from uploaded patches. While that grows, it is busy and not stuck.
+	// Rebuilt grows as a stager rebuilds and stores uploaded patches. While it does, the stager is busy and not stuck.
 	Rebuilt int64 `cbor:",omitzero"`
 }
 

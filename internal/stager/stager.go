@@ -98,7 +98,7 @@ func New(cfg Config) (*Stager, error) {
 	s.receiver.Feed = feed.NewWriter(cfg.Cluster, room/32)
 	s.way = rightofway.New(st.Used)
 	st.Way, s.hasher.Way = s.way, s.way
-	st.Rebuilt = s.hasher.RebuiltBytes
+	st.Rebuilt = s.receiver.Progress
 	return s, nil
 }
 

@@ -34,6 +34,8 @@ type batches struct {
 
 	mu    sync.Mutex
 	flows map[upload.Flow]*batching
+	// These are for progress: the packs that are being recorded, those that have been, and the rebuilt bytes that count.
+	recording, recorded, rebuilt int64
 }
 
 // batching is the state of a flow that has patches being made.
@@ -129,10 +131,28 @@ func (bs *batches) close(f *batching) {
 		go bs.packer.abandon(b.opened)
 		return
 	}
+	bs.recording++
 	go func() {
 		defer close(b.done)
 		ctx, cancel := context.WithTimeout(context.Background(), leaderapi.PackWithin)
 		defer cancel()
 		b.refs, b.err = bs.packer.record(ctx, f.flow, b.patches, b.opened)
+		bs.mu.Lock()
+		defer bs.mu.Unlock()
+		bs.recording--
+		if b.err == nil {
+			bs.recorded++
+		}
 	}()
+}
+
+// progress returns a number that grows while the stager gets on with patches, given the bytes that it has rebuilt so far. Those
+// do not count while a pack is being recorded, since a stager that can store nothing still rebuilds all that it is sent.
+func (bs *batches) progress(rebuilt int64) int64 {
+	bs.mu.Lock()
+	defer bs.mu.Unlock()
+	if bs.recording == 0 {
+		bs.rebuilt = max(bs.rebuilt, rebuilt)
+	}
+	return bs.rebuilt + bs.recorded
 }

@@ -78,3 +78,45 @@ func TestAPackWaitsOnlyForBundlesThatAreBeingCoded(t *testing.T) {
 		})
 	}
 }
+
+// stuckPacker records each pack when it is told to.
+type stuckPacker struct {
+	countingPacker
+	results chan error
+}
+
+func (p *stuckPacker) record(_ context.Context, _ upload.Flow, patches []Patch, _ opening) ([]bundle.Ref, error) {
+	return make([]bundle.Ref, len(patches)), <-p.results
+}
+
+func TestRebuildingIsNoProgressWhileNoPackCanBeRecorded(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		packer := &stuckPacker{results: make(chan error)}
+		bs := batches{packer: packer, fullLen: fullPack, flows: map[upload.Flow]*batching{}}
+		var rebuilt, last int64
+		rebuildMore := func(when string, isProgress bool) {
+			synctest.Wait()
+			rebuilt += 1000
+			now := bs.progress(rebuilt)
+			if now > last != isProgress {
+				t.Errorf("%s, the progress went from %d to %d", when, last, now)
+			}
+			last = now
+		}
+		rebuildMore("before any pack", true)
+		for range 3 {
+			go func() {
+				_, _ = bs.add(t.Context(), upload.Flow{}, func() (Patch, error) { return Patch{Member: new(pack.Member)}, nil })
+			}()
+			rebuildMore("while packs are stuck", false)
+		}
+		packer.results <- errors.New("it failed")
+		rebuildMore("after one has failed", false)
+		packer.results <- nil
+		rebuildMore("after one was recorded", true)
+		rebuildMore("while the last is stuck", false)
+		packer.results <- nil
+		rebuildMore("after the last", true)
+		rebuildMore("with none left", true)
+	})
+}

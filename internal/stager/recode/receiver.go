@@ -75,6 +75,9 @@ func NewReceiver(coder *Coder, hasher *hashrelay.Worker, memory int64) *Receiver
 // Run makes new bases until ctx ends. That takes the memory of one more bundle.
 func (r *Receiver) Run(ctx context.Context) { r.bases.run(ctx) }
 
+// Progress is for rpc.Health.Rebuilt.
+func (r *Receiver) Progress() int64 { return r.batches.progress(r.hasher.RebuiltBytes()) }
+
 // Receive returns once the catalog has the bundle, and the pack with its patch is on three stagers.
 func (r *Receiver) Receive(ctx context.Context, sent Sent) (bundle.Ref, error) {
 	ref, err := r.store(ctx, sent)
