@@ -65,3 +65,16 @@ One machine, four shared cores, 1.5 GB in 24 bundles and 8 files from 4 ranks, t
 | `FindFiles`, `GetFile` and `KnownFiles` | 33 | 10 |
 | A manifest's check; its SHA-256, ms | 32; 32 | 11; 0.3 |
 | Request memory of a waiting bundle of 0.65 MB, by the code | 19 MB | 0.7 MB |
+
+With 128 ranks of one small file each, four steps, and the other changes of the same day:
+
+| | `2b018913` | With these |
+|---|---|---|
+| Catalog calls for a rank | 20 | 15 |
+| Gateways' CPU for a rank, ms | 14 to 16 | 10 to 11 |
+| Control nodes' CPU for a rank, all three, ms | 23 to 28 | 28 to 31 |
+| From the last stored bundle to the last rank's exit, s | 0.34 to 0.62 | 0.24 to 0.43 |
+
+The held query at first asked Raft who leads after every command. Without that, three steps gave 22 to 25 ms on control nodes and 0.14 to 0.17 s, but the machine was calmer too.
+
+With its stagers, a rank then cost the hub about 45 ms, and 60 before. The goal is 10, though these figures include what the nodes use at rest. The leader's profile is flat. Three of its commands remain: its files, its part and its answer to the roll call.

@@ -58,14 +58,14 @@ func (n *Node) await(ctx context.Context, in remote.Awaiting) (catalog.Reply, er
 	if !ok {
 		return n.peek(ctx, in.Query)
 	}
+	if s := n.Raft.Status(); s.Leader != s.Self { // only the leader hears of commands
+		return catalog.Reply{}, remote.ErrNotLeader
+	}
 	news, stop := n.topics.follow(q.Topic())
 	defer stop()
 	held, cancel := context.WithTimeout(ctx, remote.AwaitHeld)
 	defer cancel()
 	for {
-		if s := n.Raft.Status(); s.Leader != s.Self { // only the leader hears of commands
-			return catalog.Reply{}, remote.ErrNotLeader
-		}
 		reply, err := n.peek(ctx, in.Query)
 		if err != nil || !bytes.Equal(reply.Value, in.Known) {
 			return reply, err
