@@ -35,7 +35,7 @@ can have a stager as down for a moment after it is back. Those are now asked too
 The gateway turns a piece into stretches of bundles, which needs only the files' terms, and sends that to the keeper of the base. Headers and samples go the same way, since each
 sample of 48 bytes used to rebuild a whole page of the cache.
 
-`missed.py`, with 0.5 GB in 16 files and 2% changed. It ran once for each build, on four cores of a machine with a load of over 100, so every figure is about twice a quiet one.
+`missed.py`, with 0.5 GB in 16 files and 2% changed. It ran once for each build, on four cores of a machine with a load of over 100, so the figures are high.
 
 | Server | Before: pull | Hub's CPU | After: pull | Hub's CPU |
 |---|---|---|---|---|
@@ -43,7 +43,17 @@ sample of 48 bytes used to rebuild a whole page of the cache.
 | Missed 1 | 3.76 s | 12.3 s | 1.19 s | 3.1 s |
 | Missed 3, with the new version in the old gateway's cache | 1.85 s | 5.4 s | 1.05 s | 2.8 s |
 
-MEASURED
+That was before servers applied several steps in turn. The next runs had 1 GB in two files, with the feed deleted and a load of about 270. A server's own work took 2.2 CPU s/GB there, against its floor of 0.6.
+
+| Patch | Hub's CPU in two runs | Before, in one |
+|---|---|---|
+| Between two patched versions | 5.2 s; 4.2 s | |
+| From the base to a patched version | 2.2 s; 2.6 s | 10.8 s |
+
+So the floor of 1.2 s/GB is not shown. Scaled by the server's slowdown the first row would be 1.1 to 1.4, but that needs a quiet machine.
+For the second row, stored blocks served only 60% of the bytes. The pieces' edges explain 6%, and I did not find the rest.
+
+On 26 machines, with steps of 35 GB, gateways found all 2,230 records that they sought and coded nothing. They asked the second copy for 51 of 2,270 pages. Taking records in was 1.3% of a stager's CPU.
 
 ## Not done
 
