@@ -24,7 +24,8 @@ func TestWarmingOpensEachConnectionOnce(t *testing.T) {
 	defer hub.Close()
 	c := &Client{Endpoint: hub.URL, HTTP: must.Get(hubapi.NewHTTP(""))}
 	for range 3 {
-		if c.Warm(t.Context(), 20); opened.Load() != 20 {
+		c.Warm(t.Context(), 20)
+		if opened.Load() != 20 {
 			t.Fatalf("%d connections have been opened", opened.Load())
 		}
 	}

@@ -53,7 +53,8 @@ func (c *call) chain(ctx context.Context, how planning, version files.Located, h
 	var steps []pullpatch.Step // the newest first
 	for shares := 0.0; len(steps) < how.steps; {
 		plan, share, err := c.patches.planAsPushed(ctx, how, version, sizeOf)
-		if shares += share; err != nil || len(plan.Ends) == 0 || 2*shares > 1 {
+		shares += share
+		if err != nil || len(plan.Ends) == 0 || 2*shares > 1 {
 			return none, err
 		}
 		steps = append(steps, pullpatch.Step{SHA256: version.SHA256.String(), Plan: plan})

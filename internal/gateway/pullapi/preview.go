@@ -110,7 +110,8 @@ func (c *call) addPlans(p *pullpatch.Preview, wish pullpatch.Wish, how planning,
 	slices.SortStableFunc(listed, func(a, b hubapi.File) int { return cmp.Compare(b.Written, a.Written) })
 	var names []pullpatch.File
 	for _, f := range listed {
-		if names = append(names, pullpatch.File{SHA256: f.SHA256, Path: f.Path}); f.Written == listed[0].Written {
+		names = append(names, pullpatch.File{SHA256: f.SHA256, Path: f.Path})
+		if f.Written == listed[0].Written {
 			p.Files = append(p.Files, f.SHA256)
 		}
 	}

@@ -56,7 +56,8 @@ func (p *patcher) planAsPushed(ctx context.Context, how planning, target files.L
 		}
 		bridge(r[0].Offset)
 		for _, s := range r {
-			if plan.Segments, at = plan.Segments.Append(s), s.End(); s.Base != "" {
+			plan.Segments, at = plan.Segments.Append(s), s.End()
+			if s.Base != "" {
 				neighbour = s
 			}
 		}

@@ -18,7 +18,8 @@ type placedTerm struct {
 func (p *patcher) termsIn(ctx context.Context, f files.Located, from, to int64) (terms []placedTerm, _ error) {
 	err := p.reader.EachPart(ctx, f, from, to, func(part fileread.Layout, at int64) error {
 		for _, t := range part.Terms {
-			if at += int64(t.Size); at > from && at-int64(t.Size) < to {
+			at += int64(t.Size)
+			if at > from && at-int64(t.Size) < to {
 				terms = append(terms, placedTerm{t, at - int64(t.Size), at})
 			}
 		}

@@ -83,7 +83,8 @@ func TestAnyStretchesGiveTheFile(t *testing.T) {
 			want, r := hub.file(append(hub.someRuns(rng)[:1], recipe.Run{To: hub.table.Chunks()})...)
 			hub.sent.Store(0)
 			s, f := setFor(t, hub, want, r, func(f *File) {
-				if f.Hashed = new(Hashed); seed >= 12 {
+				f.Hashed = new(Hashed)
+				if seed >= 12 {
 					giveSpare(t, f, want)
 				}
 			})

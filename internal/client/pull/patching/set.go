@@ -128,7 +128,8 @@ func (s *set) handOver(p *part, wire []byte) {
 		return p.list.Split(wire)
 	}
 	if s.inMemory.Add(n) > mostInMemory {
-		if mustWait = !isSaved; isSaved {
+		mustWait = !isSaved
+		if isSaved {
 			s.inMemory.Add(-n)
 			load = func() [][]byte {
 				saved, _ := s.readSpooled(p) // A failure shows in the file's SHA-256.
