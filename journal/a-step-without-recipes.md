@@ -40,9 +40,20 @@ of the full size on a tenth of its link, so the limit is again 0.6 s. The hub an
 | Paused through one step | 3.05 | 0.42 | 1.43 | 2.96 | 3.1 |
 | Paused through five | 6.01 | 0.61 | 3.41 | 5.90 | 4.7 |
 
-The hub coded nothing for the chains. These runs came before the early look and the first fix below, and no later run had quiet cores.
-No change was timed by itself, and neither were TCP's slow start, many small files or many tensors. Tests guard the counts: a step costs a
-follower one request for each record and none for listings, plans or recipes, and a pull through six steps adds one listing and one request for plans.
+The hub coded nothing for the chains. These runs came before the early look and the first fix below. After those, 300 MB went over a proxy
+of 80 ms and 140 MB/s, once with each release's hub and follower. The machine's load was high and uneven.
+
+| Seconds | `2b018913`: two calm steps; one missed | Now | Gateways' and stagers' CPU for the missed one |
+|---|---|---|---|
+| One file | 0.60, 0.45; 2.85 | 0.27, 0.26; 0.67 | 6.6 s, now 0.2 |
+| 1,000 files | 6.75, 7.70; 10.68 | 1.34, 1.55; 2.22 | 18.2 s, now 1.4 |
+| One file of 60,000 tensors | | 0.51, 0.51; 1.39 | now 0.3 |
+
+Of a step of 1,000 files, 0.6 s is now the switch of the local folder. A follower that wakes to old news spends about 0.2 s, and one step's
+bytes, on its wrong guess. No change was timed by itself, and TCP's slow start was not timed at all.
+
+Tests guard the counts: a step costs a follower
+one request for each record and none for listings, plans or recipes, and a pull through six steps adds one listing and one request for plans.
 
 Where the link binds, a chain cannot meet 1.5 times a usual pull for one missed step and 3 times for five. It moves two and six times the
 bytes, so its own limits here are 1.1 and 2.9 s, or 1.8 and 4.9 times 0.6 s.
