@@ -117,3 +117,8 @@ A high floor flatters the ratios, so compare runs by `stager_cpu_s_per_gb` and b
 
 No goal, check or page of the manual used `bench push`, `ranges`, `place`, `sync`, `bucket`, `minio` or `patches`. Older entries quote them, and `2b018913` is the last release that has them.
 `sites` and `throng` stay because goals rest on them, and `record` and `audit` because they check power cuts.
+
+## The question for the second run
+
+With the push's first repairs, receipts, the feed and steps without recipes, what does a step of 140 GB take in the same layout, which phase is now furthest from its limit,
+and what do a missed step and a slow, paused or dead stager cost?
