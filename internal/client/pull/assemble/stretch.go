@@ -103,6 +103,12 @@ func (s *Stretch) write(draft *os.File, at int64, n int, fill Fill) error {
 	s.hash(at, data, fill(data, s.follows))
 	s.file.writing.Lock()
 	defer s.file.writing.Unlock()
+	// If another program has cut the draft short, it must stay so. Its size is all that shows the loss of bytes that have been hashed.
+	if at+int64(n) == s.file.Size {
+		if info, err := draft.Stat(); err != nil || info.Size() < s.file.Size {
+			return err
+		}
+	}
 	_, err := draft.WriteAt(data, at)
 	return err
 }

@@ -205,3 +205,25 @@ func TestASpareThatIsCutShortWhileItIsPatchedIsFetchedAgain(t *testing.T) {
 		}
 	}
 }
+
+// Later writes give such a draft its length again, and the bytes that it has lost had been hashed already.
+func TestADraftThatIsCutShortWhileItIsPatchedIsNotChecked(t *testing.T) {
+	hub := newBundle(4 << 20)
+	want, r := hub.file(recipe.Run{To: hub.table.Chunks()})
+	_, f := setFor(t, hub, want, r)
+	next, blocks := blocksOf(want, 1<<20, 0, sha256lanes.New().AddWithWaypoints(want)), 0
+	patching := NewPatching(new(atomic.Int64))
+	whole := patching.Expect(f, []Step{{f.SHA256, []Range{{0, f.Size}}}})[0][0]
+	must.Do(patching.Run(t.Context(), isReady, func(context.Context) bool {
+		whole.Apply(func() (int, Fill) {
+			if blocks++; blocks == 3 {
+				must.Do(os.Truncate(f.DraftPath(), 3<<19))
+			}
+			return next()
+		})
+		return true
+	}))
+	if f.IsChecked() {
+		t.Error("a draft with a hole counts as checked")
+	}
+}
