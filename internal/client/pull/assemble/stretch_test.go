@@ -216,7 +216,8 @@ func TestADraftThatIsCutShortWhileItIsPatchedIsNotChecked(t *testing.T) {
 	whole := patching.Expect(f, []Step{{f.SHA256, []Range{{0, f.Size}}}})[0][0]
 	must.Do(patching.Run(t.Context(), isReady, func(context.Context) bool {
 		whole.Apply(func() (int, Fill) {
-			if blocks++; blocks == 3 {
+			blocks++
+			if blocks == 3 {
 				must.Do(os.Truncate(f.DraftPath(), 3<<19))
 			}
 			return next()
