@@ -55,5 +55,8 @@ A third of the generated jobs and projects run at version 7, with the promises t
 A folder's last push of a model must have named the other weights there. We did not apply that to the letter, since each of these is plain use: quantizations or an export uploaded one by one, a script that sends
 the shards of one set in turn, and safetensors over a `.bin` base, which no loader then opens. The check of which file a loader prefers stays, because a push can name a leftover too.
 
+A tester's upload of 700 files was refused: the client split it, and the part with the frozen weights changed nothing, so it left no record. An upload of several commits now may have named anything.
+Recording such parts would be exact, but needs a change to the catalog that we have not made. The refusal also advised `--delete '*'`, which deletes a needed file if the model was sent file by file.
+
 Orbax's files have no ending, and we add no names. So where no name shows weights, a release is refused if it has under a tenth of the served bytes in large files.
 `checkpoint/weights.go` has the one table of endings, which patches, diffs, releases and retention share.

@@ -60,30 +60,43 @@ func Outdated(files map[string]Age, converted Converted, named Named) (string, e
 	return leftOver(sets, named)
 }
 
-// Named reports whether the push that wrote some weights has named another file too, or may have.
+// Named reports whether the push that wrote some weights, or a later one, has named another file too, or may have.
 type Named func(by Age, name string) (bool, error)
 
 // leftOver names weights that the last push of a model into their folder did not name. An adapter is no model, and neither is an
-// export that came after it. If servers have both already, a release changes nothing about which they load.
+// export that came after it. An archive of torch may be either, so it counts only against others of its format.
+// If servers have both already, a release changes nothing about which they load.
 func leftOver(sets []weightSet, named Named) (string, error) {
-	last := map[string]weightSet{} // by folder
+	type place struct{ folder, format string } // without a format for a model that counts against all
+	last := map[place]weightSet{}
 	sets = slices.DeleteFunc(slices.Clone(sets), func(s weightSet) bool { return IsAdapter(s.names[0]) })
 	for _, s := range sets {
-		isModel := Format(s.names[0]) == UsualFormat || Format(s.names[0]) == distributedShard
-		if folder := path.Dir(s.names[0]); isModel && s.Written > last[folder].Written {
-			last[folder] = s
+		at := place{path.Dir(s.names[0]), Format(s.names[0])}
+		if at.format == UsualFormat || at.format == distributedShard {
+			at.format = ""
+		} else if !endings[at.format].isTorch {
+			continue
+		}
+		if s.Written > last[at].Written {
+			last[at] = s
 		}
 	}
 	for _, old := range sets {
-		newer, exists := last[path.Dir(old.names[0])]
-		// Those of one family have been judged by which of them a loader prefers.
-		if !exists || !old.isBefore(newer.Age) || old.Served && newer.Served || Family(old.names[0]) == Family(newer.names[0]) {
-			continue
-		}
-		if isNamed, err := named(newer.Age, old.names[0]); err != nil {
-			return "", err
-		} else if !isNamed {
-			return fmt.Sprintf("a loader may open %s, which the push of the newer %s did not name", firstOf(old.names), firstOf(newer.names)), nil
+		for _, format := range []string{"", Format(old.names[0])} {
+			newer, exists := last[place{path.Dir(old.names[0]), format}]
+			// Those of one family have been judged by which of them a loader prefers.
+			if !exists || !old.isBefore(newer.Age) || old.Served && newer.Served || Family(old.names[0]) == Family(newer.names[0]) {
+				continue
+			}
+			if format != "" && digits.ReplaceAllString(old.names[0], "0") == digits.ReplaceAllString(newer.names[0], "0") {
+				continue // They may be those of two ranks, which push apart.
+			}
+			if isNamed, err := named(newer.Age, old.names[0]); err != nil {
+				return "", err
+			} else if !isNamed {
+				return fmt.Sprintf("a loader may open %s, which the push of the newer %s did not name. "+
+					"If they belong together, push both again along with any new or changed file", firstOf(old.names), firstOf(newer.names)), nil
+			}
 		}
 	}
 	return "", nil

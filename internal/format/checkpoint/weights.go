@@ -10,6 +10,7 @@ import (
 
 var (
 	shardNumber = regexp.MustCompile(`-(\d+)-of-(\d+)`)
+	digits      = regexp.MustCompile(`\d+`)
 	// Both patterns capture the name of some weights, and the variant that the name of their index may have.
 	safetensorsName = regexp.MustCompile(`^(.+)\.safetensors(?:\.index(\.\w+)?\.json)?$`)
 	pickleName      = regexp.MustCompile(`^(?:pytorch_)?(.*(?:model|weights|adapter|lora|learned_embeds).*)\.bin(?:\.index(\.\w+)?\.json)?$`)
@@ -27,12 +28,13 @@ type ending struct {
 	// isAskedFor says that they are weights, which a loader opens only if it is asked for that format.
 	isAskedFor bool
 	isPatched  bool // see HoldsTensors
+	isTorch    bool // torch.save writes them, for a model or for an export
 }
 
 // endings is the one list of the formats in which tensors are saved.
 var endings = map[string]ending{
 	".safetensors": {isPatched: true}, ".bin": {isPatched: true},
-	".pt": {true, true}, ".pth": {true, true}, ".ckpt": {true, true}, distributedShard: {true, true}, ".gguf": {true, true},
+	".pt": {true, true, true}, ".pth": {true, true, true}, ".ckpt": {true, true, true}, distributedShard: {true, true, false}, ".gguf": {true, true, false},
 	".ggml": {isAskedFor: true}, ".onnx": {isAskedFor: true}, ".h5": {isAskedFor: true}, ".keras": {isAskedFor: true}, ".msgpack": {isAskedFor: true},
 	".npz": {isAskedFor: true}, ".tflite": {isAskedFor: true}, ".nemo": {isAskedFor: true}, ".pdparams": {isAskedFor: true},
 }

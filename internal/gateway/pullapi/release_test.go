@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"net/http"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -104,6 +105,30 @@ func TestWeightsThatTheLastPushDidNotNameNeedForce(t *testing.T) {
 	r.needsForce(`consolidated.safetensors\", which the push`)
 	r.commit(0, "consolidated.safetensors", "a.safetensors", "b.safetensors", "config.json")
 	passes("the whole folder again")
+	r.commit(0, "more-notes.txt")
+	passes("a commit after that")
+	r.commit(0, "c.safetensors")
+	r.needsForce("push both again along with any new or changed file. If no server needs the older ones, delete just those")
+}
+
+func TestAnyPartOfAnUploadMayNameFrozenWeights(t *testing.T) {
+	for _, parts := range [][][]string{
+		{{"vae.safetensors"}, {"model.safetensors"}},
+		{{"model.safetensors"}, {"vae.safetensors"}},
+		{{"vae.safetensors", "notes.txt"}, {"model.safetensors"}},
+	} {
+		t.Run(fmt.Sprint(parts), func(t *testing.T) {
+			r := newReleaser(t)
+			r.commit(0, "vae.safetensors")
+			ingesttest.Do(r.Rig, committing.Announce{Preupload: committing.Preupload{User: r.Ann.User, Repo: r.Ann.Repo, Rev: "main", Paths: slices.Concat(parts...)}})
+			for _, part := range parts {
+				r.commit(committing.AsAnnounced, part...)
+			}
+			if status, text := r.release(false); status != 200 {
+				t.Errorf("%d %s", status, text)
+			}
+		})
+	}
 }
 
 func TestServersKeepWeightsThatNoNameShows(t *testing.T) {

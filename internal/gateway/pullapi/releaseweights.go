@@ -5,6 +5,7 @@ package pullapi
 import (
 	"maps"
 	"slices"
+	"sync"
 
 	"granary/internal/catalog"
 	"granary/internal/catalog/repos"
@@ -83,7 +84,7 @@ func (c *call) checkServersGetTheModel(reader reporead.Reader, at revisions.Comm
 	if err != nil || outdated == "" {
 		return err
 	}
-	return api.Invalid("%s has the weights of two pushes: %s. Delete the older ones, as a push with --delete '*' does, %s", at.ID, outdated, orForce)
+	return api.Invalid("%s has the weights of two pushes: %s. If no server needs the older ones, delete just those, %s", at.ID, outdated, orForce)
 }
 
 // bulk is a revision's large files. They stand for weights that no name shows, such as Orbax's.
@@ -102,31 +103,33 @@ func (b *bulk) add(e *trees.TreeEntry) {
 	}
 }
 
-// namedIn goes by what the commits of an upload have declared, and by what at has. commits has those that wrote at's weights, by Seq.
+// namedIn goes by what the commit that wrote some weights has declared, and those since, as far as one page of history reaches.
+// commits has those that wrote at's weights, by Seq.
 func namedIn(reader reporead.Reader, at revisions.Commit, commits map[uint64]revisions.Commit) checkpoint.Named {
 	read := map[gitobj.Oid]revisions.Commit{at.ID: at}
-	return func(by checkpoint.Age, name string) (bool, error) {
-		hash := revisions.HashPath(name)
-		if _, exists := commits[by.Written]; !exists || slices.Contains(at.Unchanged, hash) {
+	history := sync.OnceValues(func() ([]revisions.Commit, error) {
+		return api.Fresh(reader.Lookup, browsing.History{Repo: reader.Repo, From: at.ID})
+	})
+	return func(by checkpoint.Age, name string) (_ bool, err error) {
+		// An upload of several commits may have named the file in a part that changed nothing, of which there is no record.
+		c, exists := commits[by.Written]
+		if !exists || by.Upload != 0 {
 			return true, nil
 		}
-		for seq, c := range commits {
-			if seq != by.Written && (by.Upload == 0 || c.Upload != by.Upload) {
-				continue
+		full, isRead := read[c.ID]
+		if !isRead {
+			if full, err = api.Fresh(reader.Lookup, revisions.Resolve{Repo: reader.Repo, Rev: c.ID.String()}); err != nil {
+				return false, err
 			}
-			full, isRead := read[c.ID]
-			if !isRead {
-				var err error
-				if full, err = api.Fresh(reader.Lookup, revisions.Resolve{Repo: reader.Repo, Rev: c.ID.String()}); err != nil {
-					return false, err
-				}
-				read[c.ID] = full
-			}
-			if !full.Declared || slices.Contains(full.Unchanged, hash) {
-				return true, nil
-			}
+			read[c.ID] = full
 		}
-		return false, nil
+		hash := revisions.HashPath(name)
+		names := func(c revisions.Commit) bool { return c.Seq >= by.Written && slices.Contains(c.Unchanged, hash) }
+		if !full.Declared || names(full) || names(at) {
+			return true, nil
+		}
+		recent, err := history()
+		return slices.ContainsFunc(recent, names), err
 	}
 }
 
