@@ -95,7 +95,7 @@ func TestRolesFromGroupsEndWithoutASignIn(t *testing.T) {
 	early.Checked, early.Lifetime, early.TokenLife = accounts.CheckedProof{}, 3650*day, 3650*day
 	must.Get(send(h, "", early))
 	h.wait(10 * day)
-	must.Get(send(h, "", catalog.RaiseVersion{To: catalog.V5}))
+	must.Get(send(h, "", catalog.RaiseVersion{To: catalog.Floor}))
 	if _, err := send(h, "early", accounts.RevokeSecrets{}); catalog.CodeOf(err) != accounts.TokenEnded || !h.holder("early").Token.ExpiredAt(h.now()) {
 		t.Errorf("a session of ten years from before the upgrade still works (%v)", err)
 	}
@@ -130,7 +130,7 @@ func TestRolesFromGroupsEndWithoutASignIn(t *testing.T) {
 }
 
 func TestTheCatalogItselfBoundsWhatATokenMakes(t *testing.T) {
-	h := newHub(t, catalog.V5)
+	h := newHub(t, catalog.Floor)
 	session := must.Get(send(h, "", h.signIn("ann", "")))
 	create := func(by, secret string, life time.Duration) error {
 		_, err := send(h, by, accounts.CreateToken{By: session.User, User: "ann", Hash: accounts.HashToken(secret), Lifetime: life})
