@@ -91,6 +91,77 @@ Medians of steps 1 to 6, until 90% of the ranks had stored their bundles. For se
 
 Not measured: 1 TB, many runs at once, servers that take all 140 GB, states beside steps, and real disks under stagers.
 
+## `4bdb4273`, on 101 machines
+
+**A calm step took 11.9 to 15.7 s, with a median of 14.0, and the hardware needs 3.1 s.** That is 4.6 times the limit, and the worst of twelve, with a slow stager, took 7.7 times.
+Steps no longer grow slower as a run goes on, and a server that has missed one takes 2.7 s in place of 99. The first steps are no quicker than they were. The machines now wait for the slowest of their kind.
+
+The question was what a step takes after [the stagers' repairs](a-stagers-backlog.md), [receipts](receipts.md), [the feed](the-feed.md) and [steps without recipes](a-step-without-recipes.md), and which phase is then furthest from its limit.
+This is one run of `bench scale --preset full --steps 12 --faults 5:missed,8:paused,10:slow,12:dead`, in the layout above, for 19 minutes. All 518 files that servers hashed were the trainer's.
+
+**The two runs had different machines and tenants,** and steps here began about 35 s apart. So only the counts compare exactly. The limit is counted as above, from this run's floors:
+2.13 s for one SHA-256 over a file, 0.1 s for the commit, and 0.84 s for two round trips and the servers' cores. It leaves out stolen time and the gateways' links.
+
+Seconds until half, 90% and the last had finished:
+
+| Step | Fault | Ranks have read | Bundles are stored | Commit | Servers have switched | Over the limit | A bundle's request: typical, slowest 1% |
+|---|---|---|---|---|---|---|---|
+| 1 |  | 3.9, 8.0, 10.5 | 8.3, 8.5, 10.7 | 11.3 | 13.1, 13.9, **14.0** | 4.6 | 1.1, 5.0 |
+| 2 |  | 3.5, 5.7, 9.5 | 7.0, 7.4, 9.6 | 10.1 | 11.7, 12.5, **13.3** | 4.3 | 0.8, 3.8 |
+| 3 |  | 3.8, 6.4, 9.3 | 9.2, 9.6, 9.7 | 10.4 | 12.3, 14.1, **14.7** | 4.8 | 1.7, 5.1 |
+| 4 |  | 4.0, 7.1, 9.2 | 9.3, 10.2, 10.2 | 10.9 | 12.8, 14.8, **15.7** | 5.1 | 1.5, 5.3 |
+| 5 | A server is stopped | 3.9, 7.1, 8.5 | 10.2, 10.3, 10.3 | 10.9 | 13.4, 14.9, **15.2** | 5.0 | 1.1, 6.2 |
+| 6 |  | 3.7, 7.5, 8.2 | 8.7, 9.1, 9.1 | 9.5 | 11.5, 13.0, **13.4** | 4.3 | 2.1, 5.1 |
+| 7 |  | 3.5, 5.5, 6.5 | 8.8, 8.9, 8.9 | 9.2 | 10.8, 11.9, **12.9** | 4.2 | 1.5, 5.6 |
+| 8 | A stager is paused | 3.7, 5.4, 7.0 | 15.2, 15.4, 15.4 | 16.2 | 17.8, 18.4, **19.4** | 6.3 | 2.8, 12.0 |
+| 9 |  | 3.7, 5.8, 6.4 | 7.3, 8.0, 8.1 | 8.6 | 10.6, 11.0, **11.9** | 3.9 | 1.2, 4.0 |
+| 10 | A stager has a third of its time | 3.8, 5.3, 5.5 | 16.3, 18.7, 18.7 | 19.4 | 21.4, 22.5, **23.6** | 7.7 | 2.2, 12.8 |
+| 11 |  | 3.8, 6.4, 6.8 | 8.1, 11.0, 11.1 | 12.1 | 13.7, 14.2, **14.9** | 4.8 | 1.5, 4.7 |
+| 12 | A stager dies | 3.8, 5.3, 6.9 | 15.0, 15.6, 15.6 | 16.3 | 17.8, 18.6, **19.7** | 6.4 | 3.0, 11.8 |
+
+| Medians of the calm steps | `2b018913` | `4bdb4273` | Goal |
+|---|---|---|---|
+| A step, in steps 1 to 3; in later ones, s | 13.7; 24.6 | 14.0; 14.1 | 6.1 |
+| With a slow, a paused and a dead stager, over calm | Within the spread | 1.7; 1.4; 1.4 | 1.3 |
+| A server that has missed one step, over its usual pull | 33 | 1.5, in one try while the hub was idle | 1.5 |
+| The stagers' CPU in the first step; later, s/GB | 2.3; 4.5 | 3.6; 4.7 | 2.6 |
+| What stagers send, over the patch | 6 to 21 | 9 to 16 | 10 |
+| Commands; other calls to the leader, for each GB | 55; 250, on a small cluster | 10; 76 | 5; 25 |
+| Bundles in a pack | 3 | 7 | 12 |
+| The first version; its first pull, s | 110; 148 | 248; 172 | |
+
+Half of the ranks had sent the first version after 129 s. We did not find what held the others up.
+
+### What the machines did
+
+Means of the calm steps, until 90% had finished.
+
+| | Computing | Taken by other tenants | Idle | Sent, MB/s | Waiting for |
+|---|---|---|---|---|---|
+| Ranks | 29% | 10% | 62% | 8 | 19 bundles' answers, of a window of 256. Most ranks had read everything in the first half of the push |
+| Gateways, in the push | 11% | 15% | 74% | 26 | Stagers, with 61 bundles each. None waited for memory |
+| Stagers | 45% | 12% | 44% | 68 | 11 bundles for a core, and 10 for their pack |
+| The leader | 50% | 12% | 39% | 6 | Its disk was 7% busy. The profile is flat. A step had 5,900 `ListChanges`, 2,500 `GetGenerations` and 1,400 `GetLineage` |
+| Gateways, in the pull | 25% | 21% | 54% | 84 | 18 pages of the feed, and 9 of chunk tables, for the recipes of followers that had switched already |
+| Servers | 31% | 8% | 61% | 0 | Pieces. Plans came after 0.2 to 0.3 s |
+
+### Why the last were last
+
+- **A slower rank.** The median rank read its 7 GB in 3.7 s, and the last in 5.5 to 10.5 s. In steps 1 to 3 that one had lost half of its CPU. A rank takes 3.0 CPU s/GB, twice its floor.
+- **A slower stager.** The last had lost 12 to 46% of its CPU, and did no more work than the others. It ended 0.6 to 2.3 s after the median, and nothing can take its bundles.
+- **Busy stagers.** Even the median one needed 21 to 34 CPU s, which is 2.6 to 4.3 s of all its cores, and ended after 5.3 to 7.7 s. So moving work will not be enough.
+- **A slower gateway.** Each server calls one, and its time followed that and not its distance. In step 7 the servers of one gateway had their pieces after 0.8 to 1.8 s, and those of another after 2.6 to 3.6 s.
+  The second copy was asked for 12% of the feed's pages.
+
+### What stands in the way
+
+| Part of a calm step | Takes | Limit | Next |
+|---|---|---|---|
+| The median rank reads | 3.7 s | 2.1 | Less CPU: a quarter is copying both versions out of the page cache. Smaller files, which the Python package can choose |
+| Until the last bundle is stored | 6.0 s more | 0 | Two or three holders. Fewer passes on stagers: coding against the intermediate after the commit, or keeping the latest version whole |
+| The commit | 0.6 s | 0.1 | Fewer hops through a leader that is half busy |
+| The pull | 3.7 s | 0.8 | Spread a server's pieces over gateways. Hold back recipes and the placing of packs until the fleet has switched. Then overlap with the push |
+
 ## The same faults on one machine
 
 A stager had 106 bundles in that run, and `bench step` gives it 3. The first plan was to give each 100 on one machine, by cutting 1 GB into 400 files.
@@ -117,8 +188,3 @@ A high floor flatters the ratios, so compare runs by `stager_cpu_s_per_gb` and b
 
 No goal, check or page of the manual used `bench push`, `ranges`, `place`, `sync`, `bucket`, `minio` or `patches`. Older entries quote them, and `2b018913` is the last release that has them.
 `sites` and `throng` stay because goals rest on them, and `record` and `audit` because they check power cuts.
-
-## The question for the second run
-
-With the push's first repairs, receipts, the feed and steps without recipes, what does a step of 140 GB take in the same layout, which phase is now furthest from its limit,
-and what do a missed step and a slow, paused or dead stager cost?
