@@ -14,9 +14,9 @@ const releaseFourOfSix = `
 import os, huggingface_hub as h
 h.create_repo("admin/model")
 for i in range(6):
-    changes = [h.CommitOperationAdd("w.bin", os.urandom(100_000)), h.CommitOperationAdd(f"{i}.txt", b"notes")]
+    changes = [h.CommitOperationAdd("w.bin", os.urandom(100_000)), h.CommitOperationAdd(f"step-{i}.txt", b"notes")]
     if i > 0:
-        changes.append(h.CommitOperationDelete(f"{i - 1}.txt"))
+        changes.append(h.CommitOperationDelete(f"step-{i - 1}.txt"))
     print(h.create_commit("admin/model", changes, commit_message="step").oid)
     if 0 < i < 4:
         h.delete_tag("admin/model", tag="prod")
@@ -62,7 +62,7 @@ h.create_tag(repo, tag="prod", revision=commit)`, repo, commits[1])
 
 	// This release's pull takes over the folder that the earlier one filled.
 	pull()
-	for name, want := range map[string]bool{"1.txt": true, "3.txt": false} {
+	for name, want := range map[string]bool{"step-1.txt": true, "step-3.txt": false} {
 		if _, err := os.Stat(filepath.Join(server, name)); want != (err == nil) {
 			t.Errorf("after the rollback, looking for %s on the server gives %v", name, err)
 		}
