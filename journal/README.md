@@ -3,6 +3,34 @@
 Each file records one decision: the problem, the options with their numbers, and the wrong guesses. An entry describes the code of its day, and [the manual](../README.md#manual) describes today's.
 These decisions matter most. [bugs/](bugs) has a file for each bug, with its cause and fix.
 
+## Where the work stands
+
+A step of 140 GB takes 14.0 s, or 4.6 times its limit, and 7.7 times with a slow stager. [Where the time goes](where-the-time-goes.md) has both tables at full size, and what stands in the way.
+
+| Decision of version 8 | Why |
+|---|---|
+| [A bundle leans on one bundle of the previous version](self-contained-bundles.md) | Its edges lay on other stagers |
+| [A stager fetches before it takes a core, and keeps its run's packs](a-stagers-backlog.md) | It was three times slower just when it was behind |
+| [Stagers give receipts for SHA-256, and the leader hears of files](receipts.md) | The leader was 73% busy, and a relay followed the last bundle |
+| [Trainers' patches lie on stagers' disks](the-feed.md) | Gateways dropped them, and coded them again at 10 to 30 times the cost |
+| [A step needs no recipes, and missed steps are applied in turn](a-step-without-recipes.md) | A server that had missed one took 99 s |
+| [Retention counts only what a client declared](declared-checkpoints.md) | Inferring checkpoints lost some in every release |
+
+**Left, in order:**
+
+1. **The push.** Two or three holders for each base, with hedging, and then deleting the gateway's rebuilding. Until then a slow stager holds its bundles for up to 30 s. Stagers also need fewer passes: build both bolder designs.
+   Packs fill only if the trainer says that more is coming. Each host's restart costs every node a `ListChanges`, which is most of the leader's calls.
+2. **The pull.** A server's time follows its one gateway. Followers that have switched fetch recipes, and stagers place packs, while the others still pull. Peers' windows are not in bytes, a chain's memory is not held to its limit,
+   and churn, cold joiners and five missed steps at full size are untouched.
+3. **Releases.** Old weights still pass beside an upload that the stock client splits, beside another rank's `.pth`, and beside a file with `lora` in its name. A push that changes nothing does not lift a refusal.
+   Retention can still lose a step whose pieces go to different folders.
+4. **Not begun:** the Python package, layouts, whole bytes, the whole lab, and the shorter manual.
+5. **Tests.** The storms have no slow stager, no follower that falls behind, and no planted bug for receipts, the feed or chains. `make planted` has not run. The race detector is still off retention's trainers, and the other loosened tests stand.
+   Nothing checks that default settings hold a full step's patches. `TestStatusShowsAReleaseAndItsStragglers` failed once on an overloaded machine, for no known reason.
+   `TestRollingUpgradeUnderLoad` now takes 20 minutes and half of the pool's first room. On one machine, `bench scale` has 22 bundles for each stager, and not 100.
+
+**Noticed:** a server that has missed a step moves twice the bytes, so 1.5 times a usual pull is below its limit wherever the link binds. Most changes of version 8 were timed only together, on an overloaded machine.
+
 ## Shipping a training step
 
 Start with [a step, end to end](a-step-end-to-end.md), which says what each stage gained. [What a step has left](what-a-step-has-left.md) says where the time still goes.

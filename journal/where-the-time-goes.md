@@ -162,6 +162,25 @@ Means of the calm steps, until 90% had finished.
 | The commit | 0.6 s | 0.1 | Fewer hops through a leader that is half busy |
 | The pull | 3.7 s | 0.8 | Spread a server's pieces over gateways. Hold back recipes and the placing of packs until the fleet has switched. Then overlap with the push |
 
+### Both releases on one quiet machine
+
+The two runs above had different machines, so the releases also ran in turn on one with 32 cores and no AVX-512, three times each:
+`bench scale --preset large --size 4GB --steps 6 --rest 2s --faults 4:missed`. A stager has 13 bundles there, and its three cores bind. The limit is 0.94 s.
+
+| Median and range | `2b018913` | `1b77daf6` |
+|---|---|---|
+| A step, s | 2.76 (2.52-3.29) | 2.32 (2.17-2.47) |
+| The slowest of six, s | 3.70 (3.70-5.04) | 2.75 (2.68-2.86) |
+| Its push; its pull, s | 2.31; 0.53 | 2.08; 0.30 |
+| A server that has missed one step, s; over its usual pull | 2.12; 4.0 | 0.79; 2.9 |
+| The hub's CPU for that server, s/GB | 28.7 | 0.8 |
+| Commands; other calls, for each GB | 32; 206 | 20; 88 |
+| Bundles in a pack | 2.2 | 7.1 |
+| CPU s/GB: ranks; stagers; gateways; control nodes | 3.45; 3.99; 0.66; 1.53 | **3.74**; 3.83; 0.35; 1.15 |
+| The first version; its first pull, s | 5.3; 7.0 | 5.4; 6.9 |
+
+So the first version and the first step's stagers are no slower than before, and the differences at full size were most likely the machines'. Ranks take 8% more CPU, probably for [cutting beside the reading](self-contained-bundles.md#cutting-beside-the-reading).
+
 ## The same faults on one machine
 
 A stager had 106 bundles in that run, and `bench step` gives it 3. The first plan was to give each 100 on one machine, by cutting 1 GB into 400 files.
