@@ -19,7 +19,7 @@ A step of 140 GB takes 14.0 s, or 4.6 times its limit, and 7.7 times with a slow
 **Left, in order:**
 
 1. **The push.** Two or three holders for each base, with hedging, and then deleting the gateway's rebuilding. Until then a slow stager holds its bundles for up to 30 s. Stagers also need fewer passes: build both bolder designs.
-   Packs fill only if the trainer says that more is coming. Each host's restart costs every node a `ListChanges`, which is most of the leader's calls.
+   Packs fill only if the trainer says that more is coming. `ListChanges` is over half of the leader's calls, and we have not looked why.
 2. **The pull.** A server's time follows its one gateway. Followers that have switched fetch recipes, and stagers place packs, while the others still pull. Peers' windows are not in bytes, a chain's memory is not held to its limit,
    and churn, cold joiners and five missed steps at full size are untouched.
 3. **Releases.** Old weights still pass beside an upload that the stock client splits, beside another rank's `.pth`, and beside a file with `lora` in its name. A push that changes nothing does not lift a refusal.
