@@ -119,10 +119,10 @@ type draft struct {
 	chunks, jumps int         // see jumpsTo
 }
 
-// continues reports whether the place follows that of the file's last chunk in the same bundle.
+// continues reports whether the place follows that of the file's last chunk in the same bundle, and the last term may still grow.
 func (d *draft) continues(p place) bool {
 	last := len(d.Terms) - 1
-	return last >= 0 && d.bundles[last] == p.bundle && d.Terms[last].End == p.chunk
+	return len(d.lastTerm) > 0 && d.bundles[last] == p.bundle && d.Terms[last].End == p.chunk
 }
 
 // jumpsTo reports whether a chunk at p would cost a download another request. One that repeats the chunk before, as in a
@@ -180,8 +180,8 @@ func (d *draft) finish() xet.File {
 	return d.File
 }
 
-// completeFrom completes the terms from the given one on, and returns a copy of them. Their bundles must have been sealed,
-// and the last must not grow afterwards.
+// completeFrom completes the terms from the given one on, and returns a copy of them. Their bundles must have been sealed.
+// The next chunk begins a new term.
 func (d *draft) completeFrom(first int) []xet.Term {
 	d.closeTerm()
 	for i := first; i < len(d.Terms); i++ {

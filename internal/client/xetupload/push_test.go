@@ -68,8 +68,12 @@ func (h *fakeHub) SendManifest(_ context.Context, manifest []byte) error {
 	for _, f := range must.Get(xet.ReadManifest(bytes.NewReader(manifest))) {
 		sum := sha256.New()
 		for _, t := range f.Terms {
-			for _, chunk := range h.bundles[t.Bundle][t.Start:t.End] {
+			chunks := h.bundles[t.Bundle][t.Start:t.End]
+			for _, chunk := range chunks {
 				sum.Write(chunk)
+			}
+			if t.Verification != xet.VerificationHash(0, len(chunks), func(i int) xet.Hash { return xet.ChunkHash(chunks[i]) }) {
+				return errors.New("a term has the wrong verification hash")
 			}
 		}
 		h.files[[32]byte(sum.Sum(nil))] = f

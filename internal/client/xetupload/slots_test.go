@@ -7,6 +7,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"os"
+	"path/filepath"
 	"slices"
 	"sync"
 	"testing"
@@ -117,6 +118,22 @@ func TestAFileThatFitsInOneBundleIsNotSplitAtItsSlot(t *testing.T) {
 	h.push(t, nil, noise(xet.MaxBundleDecoded))
 	if len(h.bundles) != 1 {
 		t.Errorf("it has %d bundles", len(h.bundles))
+	}
+}
+
+func TestASlotMayEndAmongChunksThatTheHubHas(t *testing.T) {
+	source, start := noise(slotLen+16*blockLen), 0
+	for start < slotLen-4*blockLen {
+		start += xet.Cut(source[start:])
+	}
+	h, path := newFakeHub(), filepath.Join(t.TempDir(), "journal")
+	for _, data := range [][]byte{source[start:][:8*blockLen], source} {
+		journal := must.Get(OpenJournal(path))
+		h.push(t, journal, data)
+		journal.Close(true)
+	}
+	if h.stored > len(source)+xet.MaxChunkLen {
+		t.Errorf("%d bytes were sent, so the hub's chunks were not used", h.stored)
 	}
 }
 
