@@ -143,22 +143,22 @@ Means of the calm steps, until 90% had finished.
 | Stagers | 45% | 12% | 44% | 68 | 11 bundles for a core, and 10 for their pack |
 | The leader | 50% | 12% | 39% | 6 | Its disk was 7% busy. The profile is flat. A step had 5,900 `ListChanges`, 2,500 `GetGenerations` and 1,400 `GetLineage` |
 | Gateways, in the pull | 25% | 21% | 54% | 84 | 18 pages of the feed, and 9 of chunk tables, for the recipes of followers that had switched already |
-| Servers | 31% | 8% | 61% | 0 | Pieces. Plans came after 0.2 to 0.3 s |
+| Servers | 31% | 8% | 61% | 0 | Pieces. The last one had its plans after 0.2 to 0.3 s |
 
 ### Why the last were last
 
-- **A slower rank.** The median rank read its 7 GB in 3.7 s, and the last in 5.5 to 10.5 s. In steps 1 to 3 that one had lost half of its CPU. A rank takes 3.0 CPU s/GB, twice its floor.
-- **A slower stager.** The last had lost 12 to 46% of its CPU, and did no more work than the others. It ended 0.6 to 2.3 s after the median, and nothing can take its bundles.
-- **Busy stagers.** Even the median one needed 21 to 34 CPU s, which is 2.6 to 4.3 s of all its cores, and ended after 5.3 to 7.7 s. So moving work will not be enough.
-- **A slower gateway.** Each server calls one, and its time followed that and not its distance. In step 7 the servers of one gateway had their pieces after 0.8 to 1.8 s, and those of another after 2.6 to 3.6 s.
+- **A slower rank.** The median rank read its 7 GB in 3.8 s, and the last in 6.4 to 10.5 s. In steps 1 to 3 that one had lost half of its CPU. A rank takes 3.0 CPU s/GB, twice its floor.
+- **A slower stager.** The last had lost 12 to 46% of its CPU, and did no more work than the others. It had done 90% of that 0.6 to 2.3 s after the median, and nothing can take its bundles.
+- **Busy stagers.** Even the median one needed 21 to 34 CPU s, which is 2.6 to 4.3 s of all its cores, and had spent 90% of that after 5.3 to 7.7 s. So moving work will not be enough.
+- **A slower gateway.** Each server calls one, and by the raw samples its time followed that more than its distance, though the last was at the far site in 9 steps of 12. In step 7 the servers of one gateway had their pieces after 0.8 to 1.8 s, and those of another after 2.6 to 3.6 s.
   The second copy was asked for 12% of the feed's pages.
 
 ### What stands in the way
 
 | Part of a calm step | Takes | Limit | Next |
 |---|---|---|---|
-| The median rank reads | 3.7 s | 2.1 | Less CPU: a quarter is copying both versions out of the page cache. Smaller files, which the Python package can choose |
-| Until the last bundle is stored | 6.0 s more | 0 | Two or three holders. Fewer passes on stagers: coding against the intermediate after the commit, or keeping the latest version whole |
+| The median rank reads | 3.8 s | 2.1 | Less CPU: a quarter is copying both versions out of the page cache. Smaller files, which the Python package can choose |
+| Until the last bundle is stored | 5.9 s more | 0 | Two or three holders. Fewer passes on stagers: coding against the intermediate after the commit, or keeping the latest version whole |
 | The commit | 0.6 s | 0.1 | Fewer hops through a leader that is half busy |
 | The pull | 3.7 s | 0.8 | Spread a server's pieces over gateways. Hold back recipes and the placing of packs until the fleet has switched. Then overlap with the push |
 
@@ -180,6 +180,15 @@ The two runs above had different machines, so the releases also ran in turn on o
 | The first version; its first pull, s | 5.3; 7.0 | 5.4; 6.9 |
 
 So the first version and the first step's stagers are no slower than before, and the differences at full size were most likely the machines'. Ranks take 8% more CPU, probably for [cutting beside the reading](self-contained-bundles.md#cutting-beside-the-reading).
+
+Smaller pushes ran in turn in the same way, by `bench stages --size 1GB --pushes trained,trained` and `bench step --fleets calm --steps 4 --no-rival`:
+
+| Seconds, median and range | `2b018913` | `2180b7b9` |
+|---|---|---|
+| `hf upload` of 1 GB: new | 2.48 (2.15-3.79) | 2.34 (2.11-2.50) |
+| The same, trained | 2.48 (2.34-2.63) | 2.43 (2.26-2.52) |
+| A step of 32 MB to two servers | 0.40 (0.40-0.43) | 0.39 (0.35-0.40) |
+| A step of 1 GB to four | 1.45 (1.40-1.74) | 1.20 (1.19-1.28) |
 
 ## The same faults on one machine
 
