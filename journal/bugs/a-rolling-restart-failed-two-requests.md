@@ -1,6 +1,9 @@
 # A rolling restart failed two requests
 
-**Open. The cause is not known.**
+**The cause is known, and two ways into it are closed.** A second failure had the log: just after the four stagers' restarts, one gateway said that it could not reach the stagers, and 0.3 s later the other began to stop.
+So the first guess below was right. A gateway took two looks with too few stagers for a cut, even if another stager was silent in each, or one was back and still listed as down. The log does not say which it was.
+It now counts both, and `TestStagersThatRestartInTurnAreNoCut` fails without that. Still open: if too few really answer for two looks, the gateway that looks last after their return steps aside until then,
+and the leader counts a stopping gateway as one that can take over.
 
 **Found by** `TestRollingRestartFailsNoRequest`, once, on an overloaded machine. Two new connections were closed before their TLS handshake, probably while a gateway was stopping.
 The test's load balancer does that when it finds no gateway ready. It believes one failed check, where the supplied HAProxy file waits for two.

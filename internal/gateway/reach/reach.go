@@ -9,9 +9,9 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
+	"granary/internal/catalog"
 	"granary/internal/catalog/remote"
 	"granary/internal/catalog/storage"
 	"granary/internal/clock"
@@ -74,14 +74,19 @@ const (
 // watch says that a role is lacking once two looks in a row have found too few, and until one finds enough. One look is
 // not proof, since the nodes may have just died, or this process may have been paused.
 func (w *Watcher) watch(ctx context.Context, role storage.Role, flag remote.Stores) {
+	var heard []catalog.NodeID // in the last look
 	for last := doubtful; clock.Sleep(ctx, pause) == nil; {
 		if last == enough {
-			if asked, answered := w.call(ctx, role, glanceSample, glancePatience); answered == asked {
+			if asked, answered := w.call(ctx, role, true, glanceSample, glancePatience); len(answered) == asked {
 				continue
 			}
 		}
-		asked, answered := w.call(ctx, role, fullSample, fullPatience)
-		found := judge(role, asked, answered)
+		asked, answered := w.call(ctx, role, true, fullSample, fullPatience)
+		found := judge(role, asked, len(answered))
+		if found == tooFew && last == tooFew && role == storage.Stager && w.mayBeRestarting(ctx, heard, answered) {
+			last = doubtful
+		}
+		heard = answered
 		w.mu.Lock()
 		if found == enough {
 			w.reach.Lacks &^= flag
@@ -97,6 +102,16 @@ func (w *Watcher) watch(ctx context.Context, role storage.Role, flag remote.Stor
 	}
 }
 
+// mayBeRestarting reports whether the stagers that have answered either of two looks are enough for an upload, with those that are
+// back and still listed as down. So it is when they restart one after another, though each look finds too few.
+func (w *Watcher) mayBeRestarting(ctx context.Context, before, now []catalog.NodeID) bool {
+	if len(now) != storage.Copies-1 {
+		return false
+	}
+	_, back := w.call(ctx, storage.Stager, false, fullSample, glancePatience)
+	return slices.ContainsFunc(slices.Concat(before, back), func(id catalog.NodeID) bool { return !slices.Contains(now, id) })
+}
+
 // judge asks for the share of hosts that a read needs, and for the stagers that an upload needs. The gap between too few and
 // enough keeps gateways that see the same flaky nodes from being told apart by chance.
 func judge(role storage.Role, asked, answered int) verdict {
@@ -109,21 +124,23 @@ func judge(role storage.Role, asked, answered int) verdict {
 	return enough
 }
 
-// call pings a random sample of the nodes of a role that are up.
-func (w *Watcher) call(ctx context.Context, role storage.Role, sample int, patience time.Duration) (asked, answered int) {
-	nodes := slices.DeleteFunc(w.roster().WithRole(role), func(m remote.Member) bool { return !m.Up })
+// call pings a random sample of the nodes of a role that are up, or of those that are not.
+func (w *Watcher) call(ctx context.Context, role storage.Role, up bool, sample int, patience time.Duration) (asked int, answered []catalog.NodeID) {
+	nodes := slices.DeleteFunc(w.roster().WithRole(role), func(m remote.Member) bool { return m.Up != up })
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	asked = min(len(nodes), sample)
 	var calls sync.WaitGroup
-	var answers atomic.Int64
+	var mu sync.Mutex
 	for _, i := range rand.Perm(len(nodes))[:asked] {
 		calls.Go(func() {
 			if w.ping(ctx, nodes[i].Peer()) {
-				answers.Add(1)
+				mu.Lock()
+				defer mu.Unlock()
+				answered = append(answered, nodes[i].ID)
 			}
 		})
 	}
 	calls.Wait()
-	return asked, int(answers.Load())
+	return asked, answered
 }

@@ -3,6 +3,7 @@ package reach
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -86,4 +87,32 @@ func TestOneBadLookIsNoProof(t *testing.T) {
 			t.Errorf("after two looks, got %+v", got)
 		}
 	})
+}
+
+func TestStagersThatRestartInTurnAreNoCut(t *testing.T) {
+	// The first of four stagers is listed as down, so each look finds only two that answer.
+	for name, c := range map[string]struct {
+		silent func(look int) []string
+		lacks  bool
+	}{
+		"one is back and another has stopped": {func(int) []string { return []string{"1"} }, false},
+		"another is silent at each look":      {func(look int) []string { return []string{"0", fmt.Sprint(1 + look%3)} }, false},
+		"the same two stay silent":            {func(int) []string { return []string{"0", "1"} }, true},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			var members []remote.Member
+			for i := range 4 {
+				members = append(members, remote.Member{Node: storage.Node{ID: catalog.NodeID(i + 1), Role: storage.Stager, URL: fmt.Sprint(i)}, Up: i > 0})
+			}
+			roster, began := remote.NewRoster(members, 0), time.Now()
+			w := newWatcher(func() *remote.Roster { return roster }, func(_ context.Context, p rpc.Peer) bool {
+				return !slices.Contains(c.silent(int(time.Since(began)/pause)), p.URL)
+			})
+			go func() { _ = w.Run(t.Context()) }()
+			time.Sleep(10 * pause)
+			if got := w.current(); got.Doubts&remote.Stagers == 0 || (got.Lacks&remote.Stagers != 0) != c.lacks {
+				t.Errorf("%s: got %+v", name, got)
+			}
+		})
+	}
 }
