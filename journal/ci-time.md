@@ -82,3 +82,6 @@ We split those by test and not by seeds, since a test demands that its seeds tog
 
 Threads also limit the pool. Linux here allows 32,768. A cluster had 582 on 4 cores, and we estimate 900 on 32, since Go starts about one for each core in each of 13 processes.
 So the pool's jobs keep the 10 cores at a time that they have beside the storms.
+
+Two whole runs on 32 cores then took 38 and 36 minutes, with Go's cache partly warm. Only the second had the machine to itself. For the first 23 minutes the pool ends only about 20 tests, since the rolling upgrade
+holds half of its room for 20 of them. One run adds over 20 GB to Go's cache.
