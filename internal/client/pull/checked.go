@@ -38,10 +38,10 @@ func (c *checkedRevision) release() {
 }
 
 // remember notes what a follower's job has checked. A local folder has only one revision's files besides the live ones, so
-// there only a preparation is worth remembering.
+// there only a preparation is worth remembering. Memory remembers for itself.
 func (p *Puller) remember(j job, done *checkedRevision) {
 	p.checked = slices.DeleteFunc(p.checked, func(c *checkedRevision) bool { return p.LocalDir != "" || c.is(done.Commit) })
-	if j.follows && (p.LocalDir == "" || j.prepares) {
+	if j.follows && p.memory == nil && (p.LocalDir == "" || j.prepares) {
 		p.checked = append(p.checked[max(len(p.checked)+1-checkedKept, 0):], done)
 	}
 }

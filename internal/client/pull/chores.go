@@ -4,6 +4,7 @@ package pull
 
 import (
 	"context"
+	"os"
 	"path/filepath"
 	"sync"
 	"time"
@@ -130,8 +131,8 @@ func (try *pullTry) takeSpares(files []*assemble.File) {
 	var drafts []spare.Draft
 	var takers []*assemble.File
 	for _, f := range files {
-		if !f.InPlace.Load() && deservesSpare(f.Name, f.Size) {
-			drafts, takers = append(drafts, spare.Draft{Name: f.Name, Size: f.Size, Root: f.Root, Path: f.Draft}), append(takers, f)
+		if root, isFolder := f.Root.(*os.Root); isFolder && !f.InPlace.Load() && deservesSpare(f.Name, f.Size) {
+			drafts, takers = append(drafts, spare.Draft{Name: f.Name, Size: f.Size, Root: root, Path: f.Draft}), append(takers, f)
 		}
 	}
 	for i, given := range try.spares.Give(drafts) {

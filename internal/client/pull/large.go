@@ -29,6 +29,7 @@ func (try *pullTry) makeLarge(ctx context.Context, files []*assemble.File, plann
 			return 0, err
 		}
 		try.takeSpares(files)
+		try.reuseMemory(ctx, files, plans)
 		spare, err := try.folder.CheckRoom(try.rev, try.targets, 0)
 		if err == nil {
 			planned()
@@ -38,6 +39,7 @@ func (try *pullTry) makeLarge(ctx context.Context, files []*assemble.File, plann
 	patched, chained := plans.AsPushed()
 	if len(patched) == 0 || slices.ContainsFunc(patched, (*assemble.File).HasEarlierDraft) {
 		try.takeSpares(files)
+		try.reuseMemory(ctx, files, plans)
 	} else if err := try.makeAsPushed(ctx, files, patched, plans, room); err == nil {
 		try.wasPatched, try.parts = true, &servedParts{load: func(ctx context.Context) (*assemble.Set, error) { return try.partsForPeers(ctx, files) }}
 		spare, _ := room()

@@ -20,9 +20,9 @@ const (
 
 var errKeepsChanging = errors.New("pulled files were changed during or just after each run of --exec. They have been restored, and it is not run again")
 
-// damage says how the live files have been changed. A reload gets to end first.
+// damage says how the live files have been changed. A reload gets to end first, unless it waits for a copy in memory to be mended.
 func (f *follower) damage() error {
-	if f.reload != nil {
+	if f.reload != nil && f.memory == nil {
 		return nil
 	}
 	return f.live.check()

@@ -58,6 +58,7 @@ type Puller struct {
 	hashed                 assemble.Hashed
 	spares                 spare.Stock
 	spools                 patching.Spools
+	memory                 Memory // see KeepIn
 	warm                   struct {
 		connections int
 		until       time.Time
@@ -231,6 +232,9 @@ func (p *Puller) line(ctx context.Context, at progress.Head) (string, error) {
 }
 
 func (p *Puller) destination(repo folder.Repository) (folder.Folder, error) {
+	if p.memory != nil {
+		return p.memory, nil
+	}
 	if p.LocalDir != "" {
 		dir, err := filepath.Abs(p.LocalDir)
 		return folder.Local(dir, repo), err

@@ -135,7 +135,7 @@ func (try *pullTry) run(ctx context.Context) (_ *folder.Published, err error) {
 	if err := try.checkGuess(); err != nil {
 		return nil, err
 	}
-	try.job.prepares = try.job.prepares || try.job.earlier.holdsUp(try.head)
+	try.job.prepares = try.job.prepares || try.memory == nil && try.job.earlier.holdsUp(try.head)
 	if try.job.prepares {
 		return try.folder.Prepare(ctx, try.rev, try.targets)
 	}

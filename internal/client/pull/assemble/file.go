@@ -24,7 +24,7 @@ type File struct {
 	Final string
 	// Draft is the path under Root at which it is put together. Correct parts that an earlier pull left there are
 	// reused. Root is an open folder, so the draft stays the same file if that folder is renamed.
-	Root  *os.Root
+	Root  Root
 	Draft string
 	// InPlace says that Final may hold the file already. It is cleared if that turns out to be wrong.
 	InPlace atomic.Bool
@@ -32,6 +32,8 @@ type File struct {
 	Hashed *Hashed
 	// Spare, if set, has just been made the draft. Its bytes are patched and hashed where they lie.
 	Spare *spare.File
+	// Reused, if set, is the draft, which must be changed only through it.
+	Reused Reused
 
 	checked bool         // see IsChecked
 	patched atomic.Int64 // the bytes that NewPatching has counted as done
@@ -62,6 +64,9 @@ func (f *File) ForgetPatches(done *atomic.Int64) {
 
 // createDraft makes a draft of the right size, and reports whether there was one already.
 func (f *File) createDraft() (earlier bool, _ error) {
+	if f.Reused != nil {
+		return true, nil
+	}
 	draft, err := f.Root.OpenFile(f.Draft, os.O_WRONLY|os.O_CREATE, 0o666)
 	if err != nil {
 		return false, err

@@ -193,6 +193,10 @@ func (p *part) store(data []byte, sizes []int32, local int) error {
 }
 
 func (p *part) write(data []byte) error {
+	if p.file.Reused != nil {
+		p.writeToReused(data)
+		return nil
+	}
 	p.file.writing.Lock()
 	defer p.file.writing.Unlock()
 	f, err := p.file.Root.OpenFile(p.file.Draft, os.O_WRONLY, 0)

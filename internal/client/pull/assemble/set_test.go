@@ -189,7 +189,7 @@ func TestBytesThatFailedToSyncAreWrittenAgain(t *testing.T) {
 		if pull() != nil {
 			must.Do(pull())
 		}
-		if f.InPlace.Load() || !inPlace && hub.sent.Load() != f.Size || !bytes.Equal(must.Get(os.ReadFile(f.DraftPath())), want) {
+		if f.InPlace.Load() || !inPlace && hub.sent.Load() != f.Size || !bytes.Equal(must.Get(f.Root.(*os.Root).ReadFile(f.Draft)), want) {
 			t.Errorf("in place %t: the pull ends with the bytes that the disk did not take", inPlace)
 		}
 	}
@@ -263,7 +263,7 @@ func TestADraftIsFilledInItsOwnFolderAfterARename(t *testing.T) {
 	must.Do(os.Rename(dir, dir+".bak"))
 	must.Do(os.CopyFS(dir, os.DirFS(dir+".bak")))
 	must.Get(s.Fill(t.Context(), parts.HubOnly{}))
-	if !bytes.Equal(must.Get(f.Root.ReadFile(f.Draft)), want) {
+	if !bytes.Equal(must.Get(f.Root.(*os.Root).ReadFile(f.Draft)), want) {
 		t.Error("the draft that would be published was not filled")
 	}
 }

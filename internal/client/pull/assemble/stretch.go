@@ -64,6 +64,9 @@ func (s *Stretch) Apply(next Blocks) (applied <-chan struct{}) {
 }
 
 func (s *Stretch) apply(ctx context.Context, next Blocks) error {
+	if s.file.Reused != nil {
+		return s.applyToReused(ctx, next)
+	}
 	draft, err := s.file.Root.OpenFile(s.file.Draft, os.O_RDWR, 0)
 	if err != nil {
 		return err

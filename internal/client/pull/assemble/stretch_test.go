@@ -34,7 +34,7 @@ func giveSpare(t *testing.T, f *File, want []byte) {
 	t.Cleanup(func() { stock.GiveUp() })
 	stock.Follow(f.Root.Name(), []spare.Original{old})
 	stock.Tend(t.Context())
-	f.Spare = stock.Give([]spare.Draft{{Name: f.Name, Size: f.Size, Root: f.Root, Path: f.Draft}})[0]
+	f.Spare = stock.Give([]spare.Draft{{Name: f.Name, Size: f.Size, Root: f.Root.(*os.Root), Path: f.Draft}})[0]
 	if f.Spare == nil {
 		t.Skip("this file system has no nameless files")
 	}

@@ -147,7 +147,7 @@ func CacheBases(dir, near string) (bases []Base) {
 		for _, b := range blobs {
 			name := a.fullPath("blobs/" + b.Name())
 			if info, err := os.Stat(name); err == nil && isETag(b.Name()) && info.Mode().IsRegular() {
-				bases = append(bases, Base{name, b.Name(), a.fullPath(a.recipe(b.Name())), info.Size(), info.ModTime(), a.dir == near})
+				bases = append(bases, Base{name, "", b.Name(), a.fullPath(a.recipe(b.Name())), info.Size(), info.ModTime(), a.dir == near})
 			}
 		}
 	}

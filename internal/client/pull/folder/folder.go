@@ -11,7 +11,6 @@ package folder
 import (
 	"context"
 	"encoding/json"
-	"os"
 	"time"
 
 	"granary/internal/client/hubapi"
@@ -95,10 +94,10 @@ func (f Filter) keeps(path string) bool { return f.Keeps != nil && f.Keeps(path)
 // Target is a file that the pull must produce.
 type Target struct {
 	hubapi.File
-	Root    *os.Root // the folder, which is open until Close
-	Draft   string   // where it is put together, relative to Root
-	Final   string   // the full path where it belongs
-	InPlace bool     // the file at Final may be right already
+	Root    assemble.Root // the folder, which is open until Close
+	Draft   string        // where it is put together, relative to Root
+	Final   string        // the full path where it belongs
+	InPlace bool          // the file at Final may be right already
 
 	final string      // Final, relative to Root
 	found sizeAndTime // what Plan saw at Final, before the pull hashed it
@@ -108,6 +107,7 @@ type Target struct {
 // was downloaded, so its ETag and recipe are only hints.
 type Base struct {
 	Path     string
+	Name     string // its path in its repository, if Path does not show that
 	ETag     string // empty if unknown
 	Recipe   string // the path of its saved recipe, which may not exist
 	Size     int64

@@ -150,7 +150,7 @@ func (l *local) Bases(rev Revision) (bases []Base) {
 	}
 	for name, n := range names {
 		if info, err := l.root.Lstat(name); err == nil && info.Mode().IsRegular() {
-			bases = append(bases, Base{l.fullPath(name), n.etag, l.fullPath(l.recipe(n.etag)), info.Size(), info.ModTime(), true})
+			bases = append(bases, Base{l.fullPath(name), "", n.etag, l.fullPath(l.recipe(n.etag)), info.Size(), info.ModTime(), true})
 		}
 	}
 	return bases

@@ -12,7 +12,10 @@ import (
 func Names(bases []Base, localDir string) []string {
 	names, links, walked := make([]string, len(bases)), map[string]string{}, map[string]bool{}
 	for i, b := range bases {
-		if filepath.Base(b.Path) != b.ETag {
+		if b.Name != "" {
+			names[i] = b.Name
+			continue
+		} else if filepath.Base(b.Path) != b.ETag {
 			names[i], _ = filepath.Rel(localDir, b.Path)
 			continue
 		}

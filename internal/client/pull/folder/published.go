@@ -113,6 +113,9 @@ func (p *Published) Check() error {
 	return p.damage
 }
 
+// Spoil makes Check fail from now on.
+func (p *Published) Spoil(why error) { p.damage = why }
+
 func (p *Published) checkFiles(files int) error {
 	for range files {
 		f := p.files[p.next]

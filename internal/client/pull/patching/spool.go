@@ -5,6 +5,8 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+
+	"granary/internal/linux"
 )
 
 // spool is the file in which one set's pieces are saved, for the pull itself and for peers. It has no name, so it goes with the process.
@@ -17,12 +19,18 @@ type spool struct {
 
 // Spools has the room that a process's patches take on the disk. The zero value is empty. Nothing may be closed during a pull.
 type Spools struct {
+	InMemory bool // they are kept in anonymous memory, and not beside the drafts
+
 	mu   sync.Mutex
 	open []*spool
 }
 
 func (all *Spools) add(dir string) *spool {
 	s := &spool{file: sync.OnceValues(func() (*os.File, error) {
+		if all.InMemory {
+			fd, err := linux.MemoryFile("granary-patches")
+			return os.NewFile(uintptr(fd), "patches"), err
+		}
 		f, err := os.CreateTemp(dir, "patches")
 		if err != nil {
 			return nil, err
