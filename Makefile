@@ -29,7 +29,7 @@ INSTALL_VENV = $(PYTHON) -m venv $(dir $(@D)) && $(@D)/pip install --quiet --no-
 MAKEFLAGS += --no-print-directory
 
 .PHONY: build demo up clients extra-clients history lint bench soak planted fuzz install dist image clean
-.PHONY: test test-setup test-builds test-extra test-known test-times check check-units check-main-job vet $(ALSO_FOR:%=vet-%) golangci-lint ruff mypy layers
+.PHONY: test test-setup test-builds test-extra test-known test-times check check-units check-main-job vet $(ALSO_FOR:%=vet-%) golangci-lint ruff mypy mypy-package layers wheel
 
 build:
 	$(BUILD) -o bin/granary ./cmd/granary
@@ -98,7 +98,7 @@ $(GRANARY_VENVS)/provider/node_modules/.package-lock.json: test/extra/provider/p
 $(GRANARY_VENVS)/%/bin/pip: | test/extra/%.txt
 	$(INSTALL_VENV)
 
-lint: vet $(ALSO_FOR:%=vet-%) golangci-lint ruff mypy layers
+lint: vet $(ALSO_FOR:%=vet-%) golangci-lint ruff mypy mypy-package layers
 
 layers:
 	go test -count 1 ./test/layers
@@ -113,11 +113,15 @@ golangci-lint: $(LINTER)
 	$(LINTER) run --build-tags extra $(PACKAGES)
 
 ruff: .tools/python/bin/mypy
-	.tools/python/bin/ruff check --no-cache $(SCRIPTS)
+	.tools/python/bin/ruff check --no-cache $(SCRIPTS) python
 
 mypy: .tools/python/bin/mypy clients
 	.tools/python/bin/mypy --cache-dir .tools/mypy --ignore-missing-imports --check-untyped-defs \
 		--python-executable $(GRANARY_VENVS)/current/bin/python $(filter-out test/known/%,$(SCRIPTS))
+
+# The Python package is checked against the real torch and transformers.
+mypy-package: .tools/python/bin/mypy $(GRANARY_VENVS)/ml/bin/pip
+	.tools/python/bin/mypy --cache-dir .tools/mypy-package --strict --allow-untyped-calls --python-executable $(GRANARY_VENVS)/ml/bin/python python/src
 
 .tools/python/bin/mypy: | test/lint.txt
 	$(INSTALL_VENV)
@@ -156,10 +160,13 @@ dist: build
 	mkdir -p dist
 	tar -czf dist/$(ARCHIVE).tar.gz --transform 's,^bin/,,;s,^,$(ARCHIVE)/,' bin/granary $(wildcard README.md CHANGELOG.md LICENSE docs deploy)
 
+wheel:
+	$(PYTHON) -m pip wheel --quiet --no-deps --wheel-dir dist ./python
+
 image:
 	GOOS=linux GOARCH=$(ARCH) $(BUILD) -o $(IMAGE).binary ./cmd/granary
 	go run ./deploy/image --binary $(IMAGE).binary --certificates $(CERTIFICATES) --arch $(ARCH) --tag $(VERSION) $(IMAGE)
 	rm $(IMAGE).binary
 
 clean:
-	rm -rf bin dist
+	rm -rf bin dist python/src/granary/bin

@@ -85,3 +85,8 @@ func addCommand(group, name, help string, command any) {
 	byName[name] = kong.DynamicCommand(name, help, group, command)
 	commands[group] = append(commands[group], byName[name])
 }
+
+// addHiddenCommand adds one that only the Python package runs.
+func addHiddenCommand(name, help string, command any) {
+	byName[name] = kong.DynamicCommand(name, help, "", command)
+}

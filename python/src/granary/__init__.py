@@ -1,0 +1,9 @@
+"""Ships training steps from a trainer's tensors into live models, through a Granary hub. The manual is docs/python.md."""
+
+from ._errors import GranaryError, ProcessDied, TensorError
+
+__all__ = [
+    "GranaryError",
+    "ProcessDied",
+    "TensorError",
+]
