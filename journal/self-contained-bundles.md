@@ -57,3 +57,19 @@ One machine cannot show it, since its scheduler moves a thread off a busy core, 
 
 It does not. With 8, 32 and 96 blocks, a file went at 1,340 to 1,450, 1,310 to 1,420 and 1,220 to 1,250 MB/s on the two undisturbed machines, and at 440, 430 and 460 MB/s
 on one that lost half of its CPU. Reading further ahead was slower still. The queue stays at 8, and such a rank is simply a slow machine.
+
+## Mapping the files
+
+A quarter of a rank's CPU is the kernel's copying of both versions. Does mapping them shorten its part of a step? Twelve machines of eight cores pushed two files of 1 GiB from tmpfs, seven times each way in turn.
+A rough build could map either version, queue 96 blocks, and give each file's SHA-256 a thread of its own in place of a pair on one.
+
+| Means of the twelve | Seconds | CPU s/GB |
+|---|---|---|
+| SHA-256 of one file alone | 0.69 | |
+| As it is | 1.06 | 2.73 |
+| A thread for each SHA-256 | 1.04 | 3.02 |
+| Both versions mapped, and a long queue | 1.03 | 2.56 |
+| All of that | 0.91 | 2.76 |
+
+No change gains by itself, and together they gain 14%. We left it. A mapped file can change under the coder or end in SIGBUS, and network file systems, where trainers save, often serve mappings slowly.
+I had expected a long queue with no copies to mend the machines that lose CPU to other tenants. One that lost 42% took 1.89 s as it is and 1.67 s mapped, which is about what it lost. So such a rank is held to its own limit.
