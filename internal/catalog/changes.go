@@ -104,3 +104,14 @@ func (q ListChanges) Run(v *View) (out []RepoChange, _ error) {
 	}
 	return out, nil
 }
+
+func init() { RegisterQuery(V8, "GetNames", GetNames{}) }
+
+// GetNames returns Versions.Names. Every command that advances that is of its topic.
+type GetNames struct{}
+
+// Topic implements Topical.
+func (q GetNames) Topic() any { return q }
+
+// Run implements Query.
+func (GetNames) Run(v *View) (uint64, error) { return v.Meta().Names, nil }

@@ -16,7 +16,7 @@ var permits = map[rpc.Role][]string{
 		OpenUpload OpenAttempts CloseAttempts RecordPieces RecordCompaction FilterCondemned
 		RecordPack GetBundles GetLineage GetIntermediates DemandTopUps`),
 	rpc.Gateway: slices.Concat(forUsers, forOperators, strings.Fields(`
-		ListNodes ListChanges GetMeta
+		ListNodes ListChanges GetNames GetMeta
 		OpenUpload RecordUpload OpenAttempts CloseAttempts RecordPieces FilterCondemned GetBundles GetGenerations
 		GetUserEpoch NewUserEpoch GetPartState GetRollCall GetStepReuse GetJoinedParts
 		RecordFiles PrepareFiles DemandTopUps IndexFiles NoteFindings GetFile GetGivenUpFile GetGivenUpEntry GetFormerRecipe WantedAgain KnownFiles WeakBundles LostFiles NewHashes

@@ -77,6 +77,9 @@ func (n *Node) propose(ctx context.Context, e catalog.Entry) (reply catalog.Repl
 		return reply, err
 	}
 	reply, err = n.turns.command(ctx, e, try)
+	if reply.Versions.Names == reply.Versions.LastCommand { // also if its outcome is unknown
+		n.topics.tell(catalog.GetNames{})
+	}
 	return reply, elsewhere(err)
 }
 

@@ -21,15 +21,6 @@ import (
 	"granary/internal/parallel"
 )
 
-// CatalogOf returns a Watcher's way to a cluster's catalog.
-func CatalogOf(cluster *remote.Client) Catalog {
-	confirm := func(ctx context.Context) (context.Context, error) { return cluster.Confirm(remote.OnTheBeat(ctx)) }
-	return Catalog{confirm, func(ctx context.Context, q releasing.GetHead) (progress.Head, error) {
-		head, err := remote.Fresh(ctx, cluster, q)
-		return HeadOf(q.Repo, head), err
-	}}
-}
-
 // HeadOf returns a head of the repository as followers get it.
 func HeadOf(repo catalog.RepoID, h releasing.Head) progress.Head {
 	return progress.Head{Commit: IDOrNone(h.Commit), Unfinished: h.Unfinished, Course: fmt.Sprintf("%d.%d", repo, h.Course),

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"granary/internal/catalog"
 	"granary/internal/catalog/remote"
 	"granary/internal/catalog/repos/releasing"
 	"granary/internal/clock"
@@ -16,22 +17,44 @@ import (
 
 // Watcher holds followers' requests until their revision changes.
 //
-// Those requests begin, end and are checked on the beat (see remote.OnTheBeat). So the leader gets one call from a gateway for
-// each beat, however many followers there are.
+// It looks at those revisions when the leader says that something has changed, and at most once in a remote.Beat. The requests
+// begin and end on the beat too. So the leader's load does not grow with the followers.
 type Watcher struct {
 	catalog  Catalog
 	stopping context.Context
 	// Stop ends every wait, now and from now on, so that the gateway can stop.
 	Stop func()
+	// joined has an element after a revision has got new waiters, who may have missed the last look.
+	joined chan struct{}
 
 	mu      sync.Mutex
 	watched map[releasing.GetHead]map[string]*waiters // by the digest of the head that they know
 }
 
-// Catalog is how a Watcher reads heads. Confirm waits for the next beat, and the heads under its context share that confirmation.
+// Catalog is how a Watcher reads heads.
 type Catalog struct {
+	// AwaitChange returns once a head may have changed since its last call returned, or else after a while.
+	AwaitChange func(context.Context)
+	// Confirm returns a context under which heads share one confirmation.
 	Confirm func(context.Context) (context.Context, error)
 	Head    func(context.Context, releasing.GetHead) (progress.Head, error)
+}
+
+// CatalogOf returns a Watcher's way to a cluster's catalog.
+func CatalogOf(cluster *remote.Client) Catalog {
+	var names uint64
+	return Catalog{
+		AwaitChange: func(ctx context.Context) {
+			if cluster.Has(catalog.QueriesCanBeAwaited) {
+				names, _ = remote.Await(ctx, cluster, catalog.GetNames{}, names) // A failure only leads to a look.
+			}
+		},
+		Confirm: cluster.Confirm,
+		Head: func(ctx context.Context, q releasing.GetHead) (progress.Head, error) {
+			head, err := remote.Fresh(ctx, cluster, q)
+			return HeadOf(q.Repo, head), err
+		},
+	}
 }
 
 type waiters struct {
@@ -42,7 +65,7 @@ type waiters struct {
 
 // NewWatcher returns a Watcher, which notices changes while Run runs.
 func NewWatcher(c Catalog) *Watcher {
-	w := &Watcher{catalog: c, watched: map[releasing.GetHead]map[string]*waiters{}}
+	w := &Watcher{catalog: c, joined: make(chan struct{}, 1), watched: map[releasing.GetHead]map[string]*waiters{}}
 	w.stopping, w.Stop = context.WithCancel(context.Background())
 	return w
 }
@@ -73,6 +96,10 @@ func (w *Watcher) join(rev releasing.GetHead, known string) (changed <-chan stru
 		group = &waiters{}
 		group.changed, group.wake = context.WithCancel(context.Background())
 		w.watched[rev][known] = group
+		select {
+		case w.joined <- struct{}{}:
+		default:
+		}
 	}
 	group.count++
 	return group.changed.Done(), func() {
@@ -88,12 +115,28 @@ func (w *Watcher) join(rev releasing.GetHead, known string) (changed <-chan stru
 	}
 }
 
-// Run checks the watched revisions at each beat, until ctx ends.
+// Run checks the watched revisions until ctx ends.
 func (w *Watcher) Run(ctx context.Context) error {
-	for clock.Sleep(ctx, remote.Beat/5) == nil { // The check itself waits for the beat.
-		if len(w.revisions()) > 0 {
-			w.check(ctx)
+	var awaiting sync.WaitGroup
+	defer awaiting.Wait()
+	changed, isAwaiting := make(chan struct{}, 1), false
+	for ctx.Err() == nil {
+		if !isAwaiting && len(w.revisions()) > 0 {
+			isAwaiting = true
+			awaiting.Go(func() {
+				w.catalog.AwaitChange(ctx)
+				changed <- struct{}{}
+			})
 		}
+		select {
+		case <-changed:
+			isAwaiting = false
+		case <-w.joined:
+		case <-ctx.Done():
+		}
+		next := time.Now().Add(remote.Beat)
+		w.check(ctx)
+		clock.Sleep(ctx, time.Until(next))
 	}
 	return nil
 }

@@ -10,7 +10,6 @@ import (
 
 	"granary/internal/catalog/remote"
 	"granary/internal/catalog/repos/releasing"
-	"granary/internal/clock"
 	"granary/internal/format/progress"
 )
 
@@ -18,10 +17,16 @@ func TestWaitingFollowersShareEachLookAtTheCatalog(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const beat = remote.Beat
 		var serial, looks, answered atomic.Uint64
+		commands := make(chan struct{}, 1)
 		w := NewWatcher(Catalog{
-			Confirm: func(ctx context.Context) (context.Context, error) {
-				return ctx, clock.Sleep(ctx, time.Until(time.Now().Truncate(beat).Add(beat)))
+			AwaitChange: func(ctx context.Context) {
+				select {
+				case <-commands:
+				case <-time.After(remote.AwaitHeld):
+				case <-ctx.Done():
+				}
 			},
+			Confirm: func(ctx context.Context) (context.Context, error) { return ctx, nil },
 			Head: func(context.Context, releasing.GetHead) (progress.Head, error) {
 				looks.Add(1)
 				return progress.Head{Serial: serial.Load()}, nil
@@ -38,7 +43,7 @@ func TestWaitingFollowersShareEachLookAtTheCatalog(t *testing.T) {
 					answered.Add(1)
 				})
 			}
-			time.Sleep(time.Second)
+			time.Sleep(remote.AwaitHeld * 3 / 2)
 			if answered.Load() != before {
 				t.Error("a follower was answered although nothing had changed")
 			}
@@ -47,8 +52,30 @@ func TestWaitingFollowersShareEachLookAtTheCatalog(t *testing.T) {
 			all.Wait()
 			return time.Since(began)
 		}
-		if took := wait(func() { serial.Add(1) }); took > beat || looks.Load() > 21 {
+		commit := func() {
+			serial.Add(1)
+			commands <- struct{}{}
+		}
+		if took := wait(commit); took > 0 || looks.Load() > 3 {
 			t.Errorf("a change was told after %v, and took %d looks", took, looks.Load())
+		}
+		busy := func() {
+			looks.Store(0)
+			for range 1000 {
+				select {
+				case commands <- struct{}{}:
+				default:
+				}
+				time.Sleep(time.Millisecond)
+			}
+			serial.Add(1)
+		}
+		if took := wait(busy); took > beat || looks.Load() > 22 {
+			t.Errorf("among a thousand other commands a change was told after %v, and took %d looks", took, looks.Load())
+		}
+		began := time.Now()
+		if !w.Await(t.Context(), releasing.GetHead{Rev: "prod"}, progress.Head{}.Digest()) || time.Since(began) > beat {
+			t.Errorf("a follower that came just after the change heard of it after %v", time.Since(began))
 		}
 		if took := wait(func() {}); took > progress.Hold {
 			t.Errorf("with no change, requests were held for %v", took)
