@@ -60,6 +60,16 @@ func TestTheLimitOfAStepAtFullSize(t *testing.T) {
 	if got, want := r.limitFor(1.26e9).seconds, 0.58*3.5+0.1+0.16+0.45; math.Abs(got-want) > 0.001 {
 		t.Errorf("got %.3f s, want %.3f", got, want)
 	}
+
+	start := time.Now()
+	halfStolen := &account{Samples: []sample{{At: start}, {At: start.Add(8 * time.Second)}}}
+	halfStolen.Samples[1].All, halfStolen.Samples[1].Stolen = 64, 32
+	e := &record{Start: start, Work: make([]*work, 3), Accounts: []*account{halfStolen, halfStolen, halfStolen}}
+	e.Work[r.of("rank")[0]], r.limit = &work{Began: start}, r.limitFor(1.26e9)
+	e.Work[r.of("rank")[0]].Seconds = map[string]float64{"read": 8}
+	if got, want := r.slowestLimit(e), r.limit.seconds+0.58*3.5; math.Abs(got-want) > 0.001 {
+		t.Errorf("with a rank that lost half of its time, got %.3f s, want %.3f", got, want)
+	}
 }
 
 func TestAMeetingEndsOnceAllHaveComeOrOneHasFailed(t *testing.T) {

@@ -89,6 +89,31 @@ func (r *scaleRun) limitFor(patch float64) (l limit) {
 	return l
 }
 
+// slowestLimit is the limit with the slowest rank's and the slowest server's own floors, and with only the time that other tenants
+// left them in this step. Their work cannot move to another machine, as a stager's can.
+func (r *scaleRun) slowestLimit(e *record) float64 {
+	push, pull, share := largest(r.limit.push), largest(r.limit.pull), r.gb/float64(r.Ranks)
+	own := func(f finish, least float64) float64 {
+		w := window{e.Work[f.index].Began, e.Start.Add(seconds(f.at))}
+		if stolen := e.Accounts[f.index].use(w).stolen; stolen > 0 { // It is unknown for a very short phase.
+			return least / (1 - stolen)
+		}
+		return least
+	}
+	for _, f := range r.phase(e, "rank", "read") {
+		m := r.machines[f.index]
+		push = max(push, own(f, max(m.Floors[roofline.SerialSHA256]*r.gb/float64(r.Files), m.Floors["trainer"]*share/float64(m.Cores))))
+	}
+	if r.Whole {
+		share = r.gb
+	}
+	for _, f := range r.phase(e, "server", "") {
+		m := r.machines[f.index]
+		pull = max(pull, own(f, m.Floors["server"]*share/float64(m.Cores)))
+	}
+	return push + commitAllowance + r.limit.roundTrips + pull
+}
+
 // finish is when a place ended a phase, in seconds from the episode's start.
 type finish struct {
 	index int

@@ -60,7 +60,7 @@ func (r *scaleRun) printLayout() {
 		r.gb, where, r.Ranks, r.Servers, r.Controls, r.Stagers, r.Gateways, r.Hosts, r.Seed)
 	r.printf("A version has %d files and about %.0f bundles, or %.0f for each stager.\n", r.Files, r.bundles, r.bundles/float64(r.Stagers))
 	r.table("Steps", "Seconds from the start until half of the machines, 90% and the last had ended each phase. The counts run until the next step begins.",
-		"Step", "Fault", "Ranks have read", "Bundles are stored", "Commit", "Servers have switched", "Over the limit",
+		"Step", "Fault", "Ranks have read", "Bundles are stored", "Commit", "Servers have switched", "Over the limit", "Over that of the slowest rank and server",
 		"A bundle's request: typical, slowest 1%", "Commands a GB", "Other calls a GB", "Bundles a pack", "Stagers' bytes over the patch", "Stagers' CPU over its floor", "Leader's cores")
 }
 
@@ -68,14 +68,14 @@ func (r *scaleRun) printRow(e *record) {
 	f := r.figuresOf(e)
 	cells := []any{e.Kind, "", r.phase(e, "rank", "read"), r.phase(e, "rank", "stored"), f["push_s"], r.phase(e, "server", "")}
 	if e.Kind != oneStep {
-		r.row(append(cells, "", "", "", "", "", "", "", "")...)
+		r.row(append(cells, "", "", "", "", "", "", "", "", "")...)
 		return
 	}
 	if r.limit.seconds == 0 {
 		r.limit = r.limitFor(e.patch())
 	}
 	cells[0], cells[1] = e.Version, strings.Join(r.Faults[e.Version], ", ")
-	r.row(append(cells, f["step_s"]/r.limit.seconds, number(f["bundle_s"])+", "+number(f["bundle_p99_s"]),
+	r.row(append(cells, f["step_s"]/r.limit.seconds, f["step_s"]/r.slowestLimit(e), number(f["bundle_s"])+", "+number(f["bundle_p99_s"]),
 		f["commands_per_gb"], f["calls_per_gb"], f["bundles_per_pack"],
 		f["stagers_sent_x"], f["stager_over_floor_x"], f["leader_cores"])...)
 }
@@ -278,6 +278,7 @@ func (r *scaleRun) setFigures(out *figures, steps, calm []*record) {
 		switch e.Kind {
 		case oneStep:
 			all.add("step_s", f["step_s"])
+			all.add("over slowest", f["step_s"]/r.slowestLimit(e))
 			for _, kind := range r.Faults.ofHub(e.Version) {
 				all.add(kind, f["step_s"])
 			}
@@ -309,4 +310,5 @@ func (r *scaleRun) setFigures(out *figures, steps, calm []*record) {
 	out.set("step_p95_s", all.quantile("step_s", 0.95))
 	out.set("limit_s", r.limit.seconds)
 	out.set("p95_over_limit_x", all.quantile("step_s", 0.95)/r.limit.seconds)
+	out.set("p95_over_slowest_limit_x", all.quantile("over slowest", 0.95))
 }
