@@ -3,6 +3,7 @@ package push
 // This file commits files that have been uploaded, alone or as one part of a step.
 
 import (
+	"bytes"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -75,7 +76,9 @@ func (p *Pusher) commit(ctx context.Context, files []*file) (string, error) {
 // examine finds nothing in a file that has been deleted since it was sent. Only a warning depends on it, since the hub judges
 // the stored bytes.
 func (f *file) examine() (found checkpoint.Finding) {
-	if kind := checkpoint.KindOf(f.path); kind != checkpoint.Opaque {
+	if kind := checkpoint.KindOf(f.path); kind != checkpoint.Opaque && f.memory != nil {
+		found, _ = kind.Examine(bytes.NewReader(f.memory.Bytes), f.size())
+	} else if kind != checkpoint.Opaque {
 		if opened, err := os.Open(f.local); err == nil {
 			defer opened.Close()
 			found, _ = kind.Examine(opened, f.size())

@@ -22,8 +22,9 @@ type file struct {
 	path   string // in the repository
 	local  string
 	listed unix.Stat_t
-	inline bool   // its content goes inside the commit
-	sha256 string // is set once it has been uploaded
+	memory *InMemory // if it is set, the file has no local path, and is listed only by its size
+	inline bool      // its content goes inside the commit
+	sha256 string    // is set once it has been uploaded
 }
 
 // list finds the files that the stock client would upload. Like that, it follows a link to a file but not one to a folder.

@@ -129,7 +129,7 @@ func (p *Pusher) announce(ctx context.Context, files []*file) ([]*file, error) {
 		return nil, err
 	}
 	batches := slices.Collect(slices.Chunk(files, hubapi.PreuploadBatch))
-	wanted, hasBase := make([][]*file, len(batches)), p.Base != "" || len(p.lastPush().files()) > 0
+	wanted, hasBase := make([][]*file, len(batches)), p.Earlier != nil || p.Base != "" || len(p.lastPush().files()) > 0
 	err = parallel.For(ctx, len(batches), preuploadsAtOnce, func(ctx context.Context, b int) error {
 		announced := make([]hubapi.Announced, len(batches[b]))
 		for i, f := range batches[b] {

@@ -11,9 +11,10 @@ import (
 
 	"granary/internal/client/hubapi"
 	"granary/internal/client/hubcall"
+	"granary/internal/client/xetupload"
 )
 
-// Pusher pushes one folder. Set its fields, call Push once, and then Finish.
+// Pusher makes one commit. Set its fields, call Push once, and then Finish. Or call PushMemory once.
 type Pusher struct {
 	Hub                     *hubcall.Client
 	Folder, Branch, Message string
@@ -25,6 +26,8 @@ type Pusher struct {
 	Base string
 	// KeepBase has Finish copy the weights, for a folder that will not last until the next push.
 	KeepBase bool
+	// Earlier is for PushMemory: the files of the last commit that it made, if they are still in memory.
+	Earlier []*InMemory
 	// Public makes the repository public, and not private, if the push creates it.
 	Public bool
 	// StateDir is where a push leaves what the next one needs.
@@ -80,16 +83,26 @@ func (p *Pusher) Push(ctx context.Context) (r Result, _ error) {
 	}
 	p.times.reach("prepared")
 	p.pushed, p.bases = files, p.findBases(ctx, files)
+	var journal *xetupload.Journal
+	r, err = p.deliver(ctx, upload, func(to *hubcall.Upload) error {
+		journal.Close(false) // The hub has dropped what an earlier try sent.
+		journal = p.openJournal(to, root)
+		return p.upload(ctx, to, journal, files)
+	})
+	journal.Close(err != nil && !isDropped(err))
+	return r, err
+}
+
+// deliver calls send, which uploads p.pushed, and then commits those files.
+func (p *Pusher) deliver(ctx context.Context, upload *hubcall.Upload, send func(to *hubcall.Upload) error) (r Result, err error) {
 	var firstDropped time.Time
 	for {
-		journal := p.openJournal(upload, root)
 		stopAnnouncing := p.announceUpload(ctx)
-		err = p.upload(ctx, upload, journal, files)
+		err = send(upload)
 		stopAnnouncing()
 		if err == nil {
-			r.Commit, err = p.commit(ctx, files)
+			r.Commit, err = p.commit(ctx, p.pushed)
 		}
-		journal.Close(err != nil && !isDropped(err))
 		firstDropped = cmp.Or(firstDropped, time.Now())
 		if !isDropped(err) || time.Since(firstDropped) > resendFor {
 			break
@@ -100,7 +113,7 @@ func (p *Pusher) Push(ctx context.Context) (r Result, _ error) {
 		}
 	}
 	p.times.reach("committed")
-	r.Bytes.Size, r.Bytes.Sent, r.Seconds = sizeOf(files), p.Hub.Sent(), p.times.seconds
+	r.Bytes.Size, r.Bytes.Sent, r.Seconds = sizeOf(p.pushed), p.Hub.Sent(), p.times.seconds
 	return r, err
 }
 

@@ -120,6 +120,9 @@ func (r *reader) close() { r.opened.Close() }
 
 // start returns the file's first n bytes, or all if it has fewer.
 func (f *file) start(n int64) ([]byte, error) {
+	if f.memory != nil {
+		return f.memory.Bytes[:min(n, f.size())], nil
+	}
 	var againErr error
 	data, err := io.ReadAll(&reader{file: f, left: min(n, f.size()), count: func(int) {}, later: func(readAgain func() error) { againErr = readAgain() }})
 	return data, cmp.Or(err, againErr)

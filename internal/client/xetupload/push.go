@@ -2,6 +2,7 @@ package xetupload
 
 import (
 	"context"
+	"iter"
 	"runtime"
 	"slices"
 	"sync"
@@ -39,6 +40,12 @@ type OwnHub interface {
 // Unlike Upload, it has the hub check each large file as soon as that has been sent, and then forgets the file. So the hub's
 // SHA-256 runs beside the rest of the push, and the memory does not grow with its size. The journal may be nil.
 func Push(ctx context.Context, hub OwnHub, journal *Journal, contents []Content) ([][32]byte, error) {
+	sums := make([][32]byte, len(contents))
+	return sums, PushEach(ctx, hub, journal, slices.All(contents), func(i int, sum [32]byte) { sums[i] = sum })
+}
+
+// PushEach is Push for contents that become known one after another. It calls hashed concurrently.
+func PushEach(ctx context.Context, hub OwnHub, journal *Journal, contents iter.Seq2[int, Content], hashed func(i int, sha256 [32]byte)) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	var sent sync.Map // has the hash of each bundle
@@ -65,10 +72,9 @@ func Push(ctx context.Context, hub OwnHub, journal *Journal, contents []Content)
 	}
 	u.onShared = check
 
-	sums := make([][32]byte, len(contents))
 	u.readAll(ctx, contents, min(max(filesAtOnce, runtime.GOMAXPROCS(0)), mostFilesAtOnce), func(i int, f *file) {
-		sums[i] = f.SHA256
-		if contents[i].Size < ownBundlesFrom {
+		hashed(i, f.SHA256)
+		if f.size < ownBundlesFrom {
 			u.joinTail(ctx, f)
 			return
 		}
@@ -76,7 +82,7 @@ func Push(ctx context.Context, hub OwnHub, journal *Journal, contents []Content)
 		check(&f.underWay, f.draft)
 	})
 	_ = checking.Wait()
-	return sums, context.Cause(ctx)
+	return context.Cause(ctx)
 }
 
 // shortManifest describes files whose bundles are all sealed. It names those of the bundles that are in sent, which tells the

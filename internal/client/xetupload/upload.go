@@ -8,6 +8,8 @@ package xetupload
 import (
 	"context"
 	"io"
+	"iter"
+	"slices"
 	"sync"
 
 	"golang.org/x/sync/semaphore"
@@ -53,7 +55,7 @@ func Upload(ctx context.Context, hub Hub, cache *Cache, contents []Content) ([]x
 		sent = append(sent, l)
 	}}
 	drafts := make([]*draft, len(contents))
-	u.readAll(ctx, contents, filesAtOnce, func(i int, f *file) {
+	u.readAll(ctx, slices.All(contents), filesAtOnce, func(i int, f *file) {
 		drafts[i] = f.draft
 		u.joinTail(ctx, f)
 	})
@@ -103,7 +105,7 @@ const wholePlace, leastPlace = (blocksAtOnce + readAhead) * blockLen, blockLen /
 //
 // A file with a base counts double. It waits for no answers, so half as many keep the cores busy. Each then ends sooner,
 // and the hub works on its bundles while the next ones are read.
-func (u *upload) readAll(ctx context.Context, contents []Content, atOnce int, done func(i int, f *file)) {
+func (u *upload) readAll(ctx context.Context, contents iter.Seq2[int, Content], atOnce int, done func(i int, f *file)) {
 	u.turns = semaphore.NewWeighted(bundlesAtOnce * wholeTurn)
 	var reading sync.WaitGroup
 	places, start := semaphore.NewWeighted(int64(atOnce)*wholePlace), newSlowStart(atOnce)
