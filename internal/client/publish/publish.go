@@ -160,7 +160,8 @@ func (p *publisher) finish(s *step) {
 		return
 	}
 	s.cancel(errAbandoned)
-	if <-s.ended; s.err == nil {
+	<-s.ended
+	if s.err == nil {
 		p.earlier = s.files
 	}
 }
