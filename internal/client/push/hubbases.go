@@ -10,8 +10,6 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
-	"maps"
-	"slices"
 	"sync"
 
 	"golang.org/x/sync/semaphore"
@@ -75,7 +73,7 @@ func (v *hubVersion) list() error {
 			if err := cmp.Or(err, json.Unmarshal(text, &index)); err != nil {
 				return err
 			}
-		} else if l.SHA256 != "" && mayBePatched(l.Path, l.Size) {
+		} else if l.SHA256 != "" && l.Size >= leastPatched {
 			f := &hubFile{InMemory: InMemory{Path: l.Path, sha256: l.SHA256}, listed: l}
 			f.open = sync.OnceValue(func() error { return v.open(f) })
 			v.files[l.Path] = f
@@ -88,13 +86,13 @@ func (v *hubVersion) list() error {
 func (v *hubVersion) open(f *hubFile) (err error) {
 	if f.Bytes, err = unix.Mmap(-1, 0, int(f.listed.Size), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANON|unix.MAP_NORESERVE); err != nil {
 		return err
-	} else if err := v.fetch(f, 0, leastPatched); err != nil {
+	} else if err := v.download(f, 0, leastPatched); err != nil {
 		return err
 	}
-	return v.fetch(f, leastPatched, min(safetensors.LengthSize+safetensors.HeaderLength(f.Bytes), f.listed.Size))
+	return v.download(f, leastPatched, min(safetensors.LengthSize+safetensors.HeaderLength(f.Bytes), f.listed.Size))
 }
 
-func (v *hubVersion) fetch(f *hubFile, from, to int64) error {
+func (v *hubVersion) download(f *hubFile, from, to int64) error {
 	return parallel.For(v.ctx, int(max(to-from+rangeLen-1, 0)/rangeLen), rangesAtOnce, func(ctx context.Context, i int) error {
 		if err := v.fetching.Acquire(ctx, 1); err != nil {
 			return err
@@ -107,47 +105,33 @@ func (v *hubVersion) fetch(f *hubFile, from, to int64) error {
 	})
 }
 
-func (v *hubVersion) plans(f patch.File) []patch.Plan {
-	plan, err := v.fetchFor(f)
-	if err != nil {
+func (v *hubVersion) holder(tensor string) *InMemory {
+	f := v.files[cmp.Or(v.holders[tensor], onlyWeightsPath)]
+	if f == nil {
+		return nil
+	} else if err := f.open(); err != nil {
 		v.failed(err)
-	}
-	if plan == nil {
 		return nil
 	}
-	return []patch.Plan{plan}
+	return &f.InMemory
 }
 
-func (v *hubVersion) fetchFor(f patch.File) (patch.Plan, error) {
-	holders := map[string]patch.File{}
-	for _, t := range f.Tensors {
-		if holder := v.files[cmp.Or(v.holders[t.Name], onlyWeightsPath)]; holder != nil {
-			if err := holder.open(); err != nil {
-				return nil, err
-			}
-			holders[holder.Path] = holder.description()
-		}
-	}
-	plans := patch.NewMatcher(slices.Collect(maps.Values(holders))).Plans(f)
-	if len(plans) == 0 {
-		return nil, nil
-	}
-	// Segments that follow one another in a base are fetched as one.
-	for rest := plans[0]; len(rest) > 0; {
+func (v *hubVersion) fetch(plan patch.Plan) bool {
+	// Segments that follow one another in a base are downloaded as one.
+	for rest := plan; len(rest) > 0; {
 		first, end := rest[0], rest[0].BaseOffset
 		for ; len(rest) > 0 && rest[0].Base == first.Base && rest[0].BaseOffset == end; rest = rest[1:] {
 			end += int64(rest[0].Len)
 		}
 		if first.Base == "" {
 			continue
-		} else if err := v.fetch(v.files[first.Base], first.BaseOffset, end); err != nil {
-			return nil, err
+		} else if err := v.download(v.files[first.Base], first.BaseOffset, end); err != nil {
+			v.failed(err)
+			return false
 		}
 	}
-	return plans[0], nil
+	return true
 }
-
-func (v *hubVersion) file(path string) *InMemory { return &v.files[path].InMemory }
 
 func (v *hubVersion) release() {
 	for _, f := range v.files {

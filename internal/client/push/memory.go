@@ -15,7 +15,6 @@ import (
 
 	"granary/internal/client/hubcall"
 	"granary/internal/client/xetupload"
-	"granary/internal/format/patch"
 	"granary/internal/format/safetensors"
 )
 
@@ -24,9 +23,10 @@ type InMemory struct {
 	Path  string
 	Bytes []byte
 
-	sha256    string // is set once it has been uploaded
-	describe  sync.Once
-	described patch.File
+	sha256  string // is set once it has been uploaded
+	parse   sync.Once
+	inOrder []safetensors.Tensor
+	byName  map[string]safetensors.Tensor
 }
 
 func (m *InMemory) asFile() *file {
@@ -35,12 +35,16 @@ func (m *InMemory) asFile() *file {
 	return f
 }
 
-func (m *InMemory) description() patch.File {
-	m.describe.Do(func() {
-		m.described = patch.File{ID: m.Path, Path: m.Path, Size: int64(len(m.Bytes))}
-		m.described.Tensors, _ = safetensors.ReadTensors(bytes.NewReader(m.Bytes), m.described.Size) // Others are matched by their offsets.
+// tensors finds none unless the file is valid safetensors.
+func (m *InMemory) tensors() (inOrder []safetensors.Tensor, byName map[string]safetensors.Tensor) {
+	m.parse.Do(func() {
+		m.inOrder, _ = safetensors.ReadTensors(bytes.NewReader(m.Bytes), int64(len(m.Bytes)))
+		m.byName = make(map[string]safetensors.Tensor, len(m.inOrder))
+		for _, t := range m.inOrder {
+			m.byName[t.Name] = t
+		}
 	})
-	return m.described
+	return m.inOrder, m.byName
 }
 
 // PushMemory makes one commit of the files that arrive until the channel is closed. To call that off, cancel the context

@@ -3,6 +3,7 @@ package push
 // This file compares a file in memory with the version before it. As with a folder, a base that is wrong only costs bytes.
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"sync"
@@ -12,36 +13,52 @@ import (
 	"granary/internal/format/pushed"
 )
 
-// earlierVersion is some files that the hub has. Plans name them by their paths. Its methods are called concurrently.
+// earlierVersion is some files that the hub has. Its methods are called concurrently.
 type earlierVersion interface {
-	// plans returns what is worth a sample, and can be read.
-	plans(f patch.File) []patch.Plan
-	// file returns bytes that are right wherever such a plan points.
-	file(path string) *InMemory
+	// holder returns the file that should have a tensor, or nil. Only its header need be there.
+	holder(tensor string) *InMemory
+	// fetch reports whether the bytes to which a plan points are now there too. The plan names files by their paths.
+	fetch(patch.Plan) bool
 	release()
 }
 
-// heldVersion is one that is still in memory.
-type heldVersion struct {
-	matcher *patch.Matcher
-	files   map[string]*InMemory
-}
+// heldVersion is one that is still in memory. It has each tensor's file.
+type heldVersion map[string]*InMemory
 
 func newHeldVersion(files []*InMemory) heldVersion {
-	v := heldVersion{files: map[string]*InMemory{}}
-	var described []patch.File
+	v := heldVersion{}
 	for _, f := range files {
-		if f.sha256 != "" {
-			v.files[f.Path], described = f, append(described, f.description())
+		tensors, _ := f.tensors()
+		for _, t := range tensors {
+			v[t.Name] = cmp.Or(v[t.Name], f)
 		}
 	}
-	v.matcher = patch.NewMatcher(described)
 	return v
 }
 
-func (v heldVersion) plans(f patch.File) []patch.Plan { return v.matcher.Plans(f) }
-func (v heldVersion) file(path string) *InMemory      { return v.files[path] }
-func (heldVersion) release()                          {}
+func (v heldVersion) holder(tensor string) *InMemory { return v[tensor] }
+func (heldVersion) fetch(patch.Plan) bool            { return true }
+func (heldVersion) release()                         {}
+
+// planAgainst compares each tensor with the earlier one of the same name, dtype and shape. It also returns the files that those are in.
+func (m *InMemory) planAgainst(earlier earlierVersion) (plan patch.Plan, bases map[string]*InMemory) {
+	tensors, _ := m.tensors()
+	bases = map[string]*InMemory{}
+	for i, t := range tensors {
+		s := patch.Segment{Offset: t.From, Len: int(t.To - t.From), Kind: patch.KindOf(t.Dtype)}
+		if holder := earlier.holder(t.Name); holder != nil {
+			_, held := holder.tensors()
+			if old := held[t.Name]; old.Identity == t.Identity && old.To-old.From == t.To-t.From {
+				s.Base, s.BaseOffset, bases[holder.Path] = holder.Path, old.From, holder
+			}
+		}
+		if i == 0 && s.BaseOffset == s.Offset { // The headers are equally long, and probably the same.
+			plan = plan.Append(patch.Segment{Len: int(s.Offset), Kind: patch.Bytes, Base: s.Base})
+		}
+		plan = plan.Append(s)
+	}
+	return patch.Plan(plan.Within(0, int64(len(m.Bytes)))), bases
+}
 
 func (m *InMemory) readAt(into []byte, offset int64) error {
 	if offset < 0 || offset+int64(len(into)) > int64(len(m.Bytes)) {
@@ -53,21 +70,25 @@ func (m *InMemory) readAt(into []byte, offset int64) error {
 
 // baseIn returns nil unless a sample shows that patches are worth having for the file.
 func (m *InMemory) baseIn(earlier earlierVersion, refused func(why error)) *xetupload.Base {
-	if !mayBePatched(m.Path, int64(len(m.Bytes))) {
+	if len(m.Bytes) < leastPatched {
 		return nil
 	}
-	read := pushed.BaseReader(func(base string, into []byte, offset int64) error { return earlier.file(base).readAt(into, offset) })
-	plan, _ := patch.Choose(earlier.plans(m.description()), func(sample patch.Request, base, data []byte) error {
+	plan, bases := m.planAgainst(earlier)
+	if len(bases) == 0 || !earlier.fetch(plan) {
+		return nil
+	}
+	read := pushed.BaseReader(func(base string, into []byte, offset int64) error { return bases[base].readAt(into, offset) })
+	isWorth, _ := plan.PartlyWorth(func(sample patch.Request, base, data []byte) error {
 		for _, s := range sample {
 			data = data[copy(data[:s.Len], m.Bytes[s.Offset:]):]
 		}
 		return read.Fill(base, sample)
 	})
-	if plan == nil {
+	if !isWorth {
 		return nil
 	}
 	return &xetupload.Base{Plan: plan, Read: read, ReadAgain: m.readAt, Refused: refused,
-		SHA256: func(base string) (string, error) { return earlier.file(base).sha256, nil }}
+		SHA256: func(base string) (string, error) { return bases[base].sha256, nil }}
 }
 
 func (p *Pusher) sayRefusedOnce() func(why error) {
