@@ -133,6 +133,18 @@ def test_a_restarted_trainer_sends_a_patch(cluster, repo, tmp_path, by_files):
     assert pending.sent < MIB
 
 
+def test_a_branch_that_is_deleted_under_a_publisher_is_made_again(cluster, repo):
+    from huggingface_hub import HfApi
+
+    tensors = weights(1, 1)
+    with granary.Publisher(repo.removeprefix("admin/"), "run") as publisher:
+        for delete in [lambda: None, lambda: None, lambda: HfApi().delete_branch(repo, branch="run"), lambda: HfApi().delete_repo(repo)]:
+            delete()
+            train(tensors)
+            publisher.publish(tensors).result()
+            assert_same(committed(cluster, repo, "run"), tensors)
+
+
 def test_tied_weights_are_cast_and_stored_once_and_load_with_from_pretrained(cluster, repo):
     from transformers import AutoModelForCausalLM, LlamaConfig, LlamaForCausalLM
 

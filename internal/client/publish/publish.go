@@ -5,7 +5,7 @@
 // being pushed. The messages are:
 //
 //	setup, with the two memories                  answered by an outcome
-//	begin, any number of file, then end           answered by an outcome, which may come before the end if it is an error
+//	begin, then files, the last of them with end  answered by an outcome, which may come before the end if it is an error
 //	abandon, at any time after begin              calls the step off, unless it has been committed
 package publish
 
@@ -33,14 +33,14 @@ type setup struct {
 	Timeout        float64 // in seconds, for the other ranks
 }
 
-// message is any later one, and has one field set.
+// message is any later one.
 type message struct {
 	Begin *struct{ Name, Title string }
-	File  *struct {
+	Files []struct {
 		Path         string
-		Memory       int
 		Offset, Size uint64
 	}
+	Memory       int // which has the files
 	End, Abandon bool
 }
 
@@ -65,6 +65,7 @@ type publisher struct {
 
 // step is a push that has begun.
 type step struct {
+	pusher   *push.Pusher
 	arriving chan *push.InMemory
 	files    []*push.InMemory
 	cancel   context.CancelCauseFunc
@@ -92,12 +93,14 @@ func Serve(ctx context.Context, python *channel.Channel, say func(message string
 		case m.Begin != nil:
 			p.finish(s)
 			s = p.begin(ctx, m.Begin.Name, m.Begin.Title)
-		case m.File != nil:
-			s.add(&push.InMemory{Path: m.File.Path, Bytes: p.memories[m.File.Memory][m.File.Offset:][:m.File.Size]})
-		case m.End:
-			close(s.arriving)
 		case m.Abandon:
 			s.cancel(errAbandoned)
+		}
+		for _, f := range m.Files {
+			s.add(&push.InMemory{Path: f.Path, Bytes: p.memories[m.Memory][f.Offset:][:f.Size]})
+		}
+		if m.End {
+			close(s.arriving)
 		}
 	}
 }
@@ -132,15 +135,15 @@ func mapAll(f *os.File) ([]byte, error) {
 func (p *publisher) begin(ctx context.Context, name, title string) *step {
 	s := &step{arriving: make(chan *push.InMemory, backlog), ended: make(chan struct{})}
 	ctx, s.cancel = context.WithCancelCause(ctx)
-	pusher := &push.Pusher{Hub: p.hub.About(p.hub.Type, p.Repo), Branch: p.Revision, Message: title, Delete: []string{"*"},
+	s.pusher = &push.Pusher{Hub: p.hub.About(p.hub.Type, p.Repo), Branch: p.Revision, Message: title, Delete: []string{"*"},
 		Public: p.Public, Earlier: p.earlier, Say: p.say}
 	if p.Ranks > 1 {
-		pusher.Part = push.Part{Number: p.Rank, Of: p.Ranks, Step: name, Timeout: time.Duration(p.Timeout * float64(time.Second))}
+		s.pusher.Part = push.Part{Number: p.Rank, Of: p.Ranks, Step: name, Timeout: time.Duration(p.Timeout * float64(time.Second))}
 	}
 	go func() {
 		defer close(s.ended)
 		var result push.Result
-		result, s.err = pusher.PushMemory(ctx, s.arriving)
+		result, s.err = s.pusher.PushMemory(ctx, s.arriving)
 		_ = p.answer(result, s.err) // If Python has gone, Serve finds that out.
 	}()
 	return s
@@ -162,7 +165,7 @@ func (p *publisher) finish(s *step) {
 	s.cancel(errAbandoned)
 	<-s.ended
 	if s.err == nil {
-		p.earlier = s.files
+		p.earlier, p.Repo = s.files, s.pusher.Hub.Repo // which now has its owner's name
 	}
 }
 

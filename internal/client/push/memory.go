@@ -9,10 +9,11 @@ import (
 	"encoding/hex"
 	"errors"
 	"iter"
-	"slices"
+	"net/http"
 	"strings"
 	"sync"
 
+	"granary/internal/client/hubapi"
 	"granary/internal/client/hubcall"
 	"granary/internal/client/xetupload"
 	"granary/internal/format/safetensors"
@@ -52,10 +53,7 @@ func (m *InMemory) tensors() (inOrder []safetensors.Tensor, byName map[string]sa
 func (p *Pusher) PushMemory(ctx context.Context, arriving <-chan *InMemory) (r Result, _ error) {
 	p.times = newTimeline()
 	in := &arrivals{from: arriving}
-	if !in.await(ctx) {
-		return r, cmp.Or(context.Cause(ctx), errors.New("there are no files to push"))
-	}
-	_, upload, err := p.prepare(ctx, slices.Clone(in.files))
+	upload, err := p.prepareFor(ctx, in)
 	if err != nil {
 		return r, err
 	}
@@ -66,6 +64,21 @@ func (p *Pusher) PushMemory(ctx context.Context, arriving <-chan *InMemory) (r R
 	}
 	defer earlier.release()
 	return p.deliver(ctx, upload, func(to *hubcall.Upload) error { return p.uploadArrivals(ctx, to, in, earlier) })
+}
+
+// prepareFor takes one request, and waits for no file, if the repository of the last commit is still there.
+func (p *Pusher) prepareFor(ctx context.Context, in *arrivals) (*hubcall.Upload, error) {
+	if p.Earlier != nil {
+		p.start = p.Branch
+		if upload, err := p.Hub.BeginUpload(ctx, p.start); hubapi.Status(err) != http.StatusNotFound {
+			return upload, err
+		}
+	}
+	if !in.await(ctx) {
+		return nil, cmp.Or(context.Cause(ctx), errors.New("there are no files to push"))
+	}
+	_, upload, err := p.prepare(ctx, in.files)
+	return upload, err
 }
 
 // arrivals remembers the files, since a push may have to send them again.
@@ -98,6 +111,9 @@ func (p *Pusher) toUpload(ctx context.Context, in *arrivals, fail func(error)) i
 			}
 		}
 		wanted, err := p.announce(ctx, in.files)
+		if hubapi.Status(err) == http.StatusNotFound { // The branch has gone since the last commit.
+			wanted, _, err = p.prepare(ctx, in.files)
+		}
 		if err == nil && len(wanted) < len(in.files) {
 			err = errors.New(".gitignore leaves out some of the files")
 		}

@@ -25,6 +25,7 @@ class Memory:
         self._mapping = mmap.mmap(self.descriptor, CAPACITY)
         self._mapping.madvise(mmap.MADV_DONTDUMP)
         self._bytes = torch.frombuffer(self._mapping, dtype=torch.uint8)
+        self._files: list[tuple[int, int]] = []
         self._pinned: list[tuple[int, int]] = []
         self._is_from_cuda = False
         self._copying: set[torch.cuda.Stream] = set()
@@ -61,19 +62,24 @@ class Memory:
         self._is_from_cuda = False
         if wanted != self._pinned:
             self._unpin()
-        free = 0
-        for start, end in [*(_pages(*stretch) for stretch in files), (CAPACITY, CAPACITY)]:
-            if free < start:
-                self._mapping.madvise(mmap.MADV_REMOVE, free, start - free)
-            free = end
+        if files != self._files:
+            self._free_around(files)
         for start, end in wanted[len(self._pinned) :]:
             torch.cuda.check_error(torch.cuda.cudart().cudaHostRegister(self._bytes.data_ptr() + start, end - start, _PORTABLE))
             self._pinned.append((start, end))
 
     def close(self) -> None:
-        self.keep_only([], [])
+        self._unpin()
+        self._free_around([])
         del self._bytes, self._mapping  # It is unmapped once no tensor points into it.
         os.close(self.descriptor)
+
+    def _free_around(self, files: list[tuple[int, int]]) -> None:
+        self._files, free = files, 0
+        for start, end in [*(_pages(*stretch) for stretch in files), (CAPACITY, CAPACITY)]:
+            if free < start:
+                self._mapping.madvise(mmap.MADV_REMOVE, free, start - free)
+            free = end
 
     def _unpin(self) -> None:
         while self._pinned:

@@ -14,7 +14,7 @@ import torch.distributed as dist
 from typing_extensions import Self
 
 from ._errors import GranaryError, ProcessDied
-from ._filling import Filling, Tensors
+from ._filling import Filling, Tensors, Whole
 from ._layout import INDEX
 from ._memory import Memory
 from ._process import Process
@@ -100,7 +100,7 @@ class Publisher:
         try:
             contents = _contents_of(files or {})
             self._settle()
-            filling = self._send(name, "Publish weights" if step is None else f"Step {step}", tensors, contents)
+            last_files = self._copy(name, "Publish weights" if step is None else f"Step {step}", tensors, contents)
         except BaseException as error:
             if self._ranks:
                 self._ranks.report_failure(name, error)
@@ -108,8 +108,15 @@ class Publisher:
         pending = Pending()
         # It is no daemon, so a script that ends without closing still makes its last commit.
         self._last = pending, threading.Thread(target=self._await_commit, args=(name, pending), name="granary publisher")
-        self._last[1].start()
-        filling.tidy()
+        try:
+            self._last[1].start()
+            # This comes last, since the push may take the cores.
+            self._process.send({"memory": self._spare, "files": last_files, "end": True})
+        except ProcessDied:
+            pass  # The thread reports it.
+        except BaseException:
+            self._release()  # or the thread would wait for ever
+            raise
         return pending
 
     def close(self) -> None:
@@ -128,9 +135,9 @@ class Publisher:
         else:
             self.close()
 
-    def _send(self, name: str, title: str, tensors: Tensors, files: Mapping[str, bytes]) -> Filling:
-        def announce(path: str, offset: int, size: int) -> None:
-            self._process.send({"file": {"path": path, "memory": self._spare, "offset": offset, "size": size}})
+    def _copy(self, name: str, title: str, tensors: Tensors, files: Mapping[str, bytes]) -> list[Whole]:
+        def announce(whole: list[Whole]) -> None:
+            self._process.send({"memory": self._spare, "files": whole})
 
         if self._is_pushing:  # The wait for its answer was broken off, so it may still be reading the memory.
             self._release()
@@ -140,7 +147,7 @@ class Publisher:
         self._is_pushing = True
         self._process.send({"begin": {"name": name, "title": title}})
         try:
-            layout = filling.fill(tensors, files)
+            last_files, layout = filling.fill(tensors, files)
             if self._ranks:
                 self._ranks.agree(name, layout)
         except BaseException:
@@ -149,8 +156,7 @@ class Publisher:
                 self._process.receive()
                 self._is_pushing = False
             raise
-        self._process.send({"end": True})
-        return filling
+        return last_files
 
     def _await_commit(self, name: str, pending: Pending) -> None:
         try:

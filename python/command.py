@@ -1,0 +1,9 @@
+#!/usr/bin/env python3
+"""Is installed as the command `granary`. It finds the package's program without importing the package, which would load torch."""
+
+import os
+import sys
+from importlib.util import find_spec
+
+program = os.path.join(os.path.dirname(find_spec("granary").origin), "bin", "granary")
+os.execv(program, [program, *sys.argv[1:]])
