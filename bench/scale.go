@@ -30,6 +30,7 @@ type scaleCmd struct {
 	Steps  int               `help:"Steps after the first version."`
 	Rest   time.Duration     `help:"The least time between steps. Ranks generate the next version meanwhile, and servers hash theirs."`
 	Faults schedule          `placeholder:"STEP[-STEP]:KIND,..." help:"What befalls steps. A stager is slow (stopped two thirds of the time), busy (beside busy loops), paused or dead, or the spare ones are added. The leader is killed. A server has missed them."`
+	Early  bool              `negatable:"" default:"true" help:"Ranks let servers patch during the push. Turn it off for a binary that lacks push --early."`
 	Rough  bool              `negatable:"" help:"Some hosts are slow, and others restart."`
 
 	Out         string        `type:"path" placeholder:"DIR" help:"Save the ends of the logs here, and on machine 0 the tables, the samples and the profiles."`

@@ -40,7 +40,7 @@ type work struct {
 	Sums         map[string]string `json:",omitempty"` // of a rank's files
 
 	Commit  string
-	Bytes   struct{ Sent, Hub, Peers float64 }
+	Bytes   struct{ Sent, Hub, Peers, Early float64 }
 	Seconds map[string]float64
 }
 
@@ -121,6 +121,9 @@ func (p *place) push(ctx context.Context, version int, profiled bool) (*work, er
 	cmd := p.command(ctx, "push", scaleRepo, p.versionDir(version), "--json")
 	if p.Ranks > 1 {
 		cmd.Args = append(cmd.Args, fmt.Sprintf("--part=%d/%d", p.Number, p.Ranks), fmt.Sprint("--step=", version))
+	}
+	if p.Early {
+		cmd.Args = append(cmd.Args, "--early")
 	}
 	if profiled {
 		cmd.Env = append(cmd.Env, "GRANARY_CPU_PROFILE="+p.profileFile())

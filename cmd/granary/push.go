@@ -24,11 +24,15 @@ func init() {
 // KeepBase lets a trainer that overwrites or deletes its folder send a step as 0.009 of its size, where one with no base takes 0.86.
 // It is off because it copies the weights after each push, and needs the room. Turn it on for such a trainer.
 // journal/pushing-from-a-trainer.md has the figures.
+//
+// Early hides most of the servers' part of a step behind the push. It is off because whoever may read the repository can then fetch
+// patches that may never be committed. Turn it on where followers take every step. journal/overlap.md has the figures.
 type pushCmd struct {
 	Repo     string        `arg:"" help:"Such as admin/model, or datasets/admin/corpus. It is created, as a private one, if it does not exist."`
 	Folder   string        `arg:"" type:"path" help:"Its files go to the top of the repository."`
 	Base     string        `type:"path" placeholder:"DIR" help:"An earlier version that the hub has, to send patches against (default: the folder that was pushed last)."`
 	KeepBase bool          `help:"Keep a copy of the weights for the next push, if this folder will be overwritten or deleted."`
+	Early    bool          `help:"Let the branch's followers patch their hidden copies during the push, so that they switch soon after the commit."`
 	Revision string        `default:"main" placeholder:"BRANCH" help:"The branch, which is created if it does not exist (default: main)."`
 	Message  string        `default:"Push a folder" placeholder:"TEXT" help:"The commit's message."`
 	Include  []string      `placeholder:"GLOB" sep:"none" help:"Push only the files that match. May be repeated."`
@@ -82,7 +86,7 @@ func (c *pushCmd) Run(ctx context.Context) error {
 	}
 	p := &push.Pusher{Hub: hub, Folder: c.Folder, Branch: c.Revision, Message: c.Message, Include: c.Include, Exclude: c.Exclude, Delete: c.Delete,
 		Part: push.Part{Number: c.Part.number, Of: c.Part.of, Step: c.Step, Timeout: c.Timeout},
-		Base: c.Base, KeepBase: c.KeepBase, Public: c.Public,
+		Base: c.Base, KeepBase: c.KeepBase, Early: c.Early, Public: c.Public,
 		StateDir: filepath.Join(hubcall.Home(), "granary", "push"), Say: func(message string) { fmt.Fprintln(os.Stderr, printable(message)) }}
 	stop := showProgress(func() string {
 		if awaited := p.Progress.Waiting.Load(); awaited != nil {

@@ -104,6 +104,7 @@ type Gateway struct {
 	patches *patchplan.Planner
 	worker  *hashrelay.Worker
 	pushed  *pushedblocks.Store
+	pulls   *pullapi.Server
 	tracker *tracker.Tracker
 	board   *rollout.Board
 	watcher *rollout.Watcher
@@ -141,13 +142,14 @@ func New(cfg Config) (g *Gateway, err error) {
 		AnonymousRead: cfg.AnonymousRead})
 	g.pushed = pushedblocks.New(cfg.Cluster, g.reader, heap/16)
 	xet := xetapi.New(xetapi.Config{Cluster: cfg.Cluster, Secret: cfg.Secret, Uploads: uploads, Dedup: g.finder, Downloads: downloads,
-		AnonymousRead: cfg.AnonymousRead})
+		Notices: g.pushed.Notices, AnonymousRead: cfg.AnonymousRead})
 	large := lfs.New(lfs.Config{Cluster: cfg.Cluster, Secret: cfg.Secret, Uploads: uploads, Xet: xet})
 
 	mux := api.NewMux()
 	xet.Register(mux)
 	large.Register(mux)
 	pulls := pullapi.New(auth, g.cache, g.reader, g.finder, int(heap/32))
+	g.pulls = pulls
 	pulls.GivePasses(cfg.Secret)
 	pulls.Register(mux)
 	pulls.ServePatches(mux, cfg.Secret, g.pushed)
@@ -194,6 +196,7 @@ func (g *Gateway) onceJoined(next http.Handler) http.Handler {
 // Stopping answers the requests that only wait for news, since the gateway is about to stop.
 func (g *Gateway) Stopping() {
 	g.watcher.Stop()
+	g.pulls.Stop()
 	if g.mirror != nil {
 		g.mirror.Stop()
 	}
@@ -204,6 +207,7 @@ func (g *Gateway) Register(mux *http.ServeMux) {
 	g.cache.Register(mux)
 	g.tracker.Register(mux)
 	g.board.Register(mux)
+	g.pushed.Notices.Register(mux)
 	g.hasher.Register(mux)
 	g.worker.Register(mux)
 	g.finder.Register(mux)

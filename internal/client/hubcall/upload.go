@@ -9,11 +9,13 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"net/url"
 	"slices"
 	"sync"
 	"time"
 
 	"granary/internal/client/hubapi"
+	"granary/internal/format/pullpatch"
 	"granary/internal/format/xet"
 )
 
@@ -40,6 +42,9 @@ const renewAfter = 30 * time.Second
 
 // Upload is the Xet API for one upload to a branch. It is a xetupload.Hub.
 type Upload struct {
+	// Early, if set, names the attempt whose patches the branch's followers may have before the commit.
+	Early string
+
 	client                   *Client
 	branch, address, session string
 
@@ -89,7 +94,11 @@ func (u *Upload) SendBundle(ctx context.Context, bundle xet.Hash, body [][]byte)
 
 // SendPatched implements xetupload.OwnHub.
 func (u *Upload) SendPatched(ctx context.Context, bundle xet.Hash, body [][]byte) (refused bool, _ error) {
-	err := u.sendBundle(ctx, "/v1/patched/"+bundle.String(), body)
+	path := "/v1/patched/" + bundle.String()
+	if u.Early != "" {
+		path += "?" + url.Values{pullpatch.EarlyParameter: {u.Early}}.Encode()
+	}
+	err := u.sendBundle(ctx, path, body)
 	return slices.Contains([]int{http.StatusBadRequest, http.StatusNotFound, http.StatusRequestEntityTooLarge}, hubapi.Status(err)), err
 }
 

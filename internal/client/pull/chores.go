@@ -31,6 +31,8 @@ func (f *follower) startChores(ctx context.Context) {
 	}
 	reload, held := f.reload, []*checkedRevision{f.live, f.prepared}
 	f.spares.RoomIn = linux.RoomInMemory
+	f.endAttempt()
+	mayPatchEarly := f.live != nil && !f.live.head.Tag
 	f.endChores = inBackground(ctx, func(ctx context.Context) {
 		var beside sync.WaitGroup
 		defer beside.Wait()
@@ -41,6 +43,10 @@ func (f *follower) startChores(ctx context.Context) {
 			f.spools.CloseIdle()
 			if !reload.isRunning() { // It may need the memory.
 				f.spares.Tend(ctx)
+			}
+			if stock, hasAny := f.spares.Inventory(); hasAny && mayPatchEarly {
+				mayPatchEarly = false
+				beside.Go(func() { f.patchEarly(ctx, stock) })
 			}
 		}
 	})
@@ -92,6 +98,7 @@ func (f *follower) stopChores() {
 // finishChores leaves nothing behind that only takes room.
 func (f *follower) finishChores(ctx context.Context) {
 	f.stopChores()
+	f.endAttempt()
 	f.spares.GiveUp()
 	f.clearRetired(context.WithoutCancel(ctx))
 }
@@ -138,6 +145,7 @@ func (try *pullTry) takeSpares(files []*assemble.File) {
 	for i, given := range try.spares.Give(drafts) {
 		takers[i].Spare = given
 	}
+	try.attempt.KeepTo(takers)
 }
 
 // orderSpares says that the targets are live, and should have spares.

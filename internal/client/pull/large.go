@@ -22,6 +22,7 @@ import (
 
 // makeLarge makes and checks the files. It calls planned once it knows that the disk has room for all the targets.
 func (try *pullTry) makeLarge(ctx context.Context, files []*assemble.File, planned func()) error {
+	defer try.endAttempt()
 	plans := try.askForPlans(ctx, files, try.lookups.preview().Plans, pullpatch.MostSteps)
 	room := sync.OnceValues(func() (int64, error) {
 		// A follower that has been cut off hears old news first, and must not spend its spares on that.
@@ -38,6 +39,7 @@ func (try *pullTry) makeLarge(ctx context.Context, files []*assemble.File, plann
 	})
 	patched, chained := plans.AsPushed()
 	if len(patched) == 0 || slices.ContainsFunc(patched, (*assemble.File).HasEarlierDraft) {
+		try.endAttempt()
 		try.takeSpares(files)
 		try.reuseMemory(ctx, files, plans)
 	} else if err := try.makeAsPushed(ctx, files, patched, plans, room); err == nil {
@@ -70,7 +72,8 @@ func (try *pullTry) askForPlans(ctx context.Context, files []*assemble.File, una
 // their recipes.
 func (try *pullTry) makeAsPushed(ctx context.Context, files, patched []*assemble.File, plans *patching.Plans, room func() (int64, error)) error {
 	both, ctx := errgroup.WithContext(ctx)
-	both.Go(func() error { return try.patch(ctx, assemble.NewPatching(&try.progress.Done), plans, room) })
+	try.attempt.Offer(plans)
+	both.Go(func() error { return try.patchAfterEarly(ctx, patched, plans, room) })
 	both.Go(func() error {
 		if _, err := room(); err != nil {
 			return err

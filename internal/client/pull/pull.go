@@ -57,8 +57,9 @@ type Puller struct {
 	checked                []*checkedRevision // see remember
 	hashed                 assemble.Hashed
 	spares                 spare.Stock
-	spools                 patching.Spools
 	memory                 Memory // see KeepIn
+	spools, earlySpools    patching.Spools
+	attempt                *patching.Attempt // see patchEarly
 	warm                   struct {
 		connections int
 		until       time.Time
@@ -84,6 +85,8 @@ type Bytes struct {
 	Hub   int64 `json:"hub"`
 	Peers int64 `json:"peers"`
 	Local int64 `json:"local"`
+	// Early is the patches that a follower has fetched while they were being pushed, from the hub or from peers.
+	Early int64 `json:"early,omitempty"`
 }
 
 // isURL matches an address such as s3://bucket, also after it has been cleaned as a path.

@@ -37,7 +37,8 @@ type pullTry struct {
 	checkGuess func() error // see begin
 	times      *timeline
 	parts      *servedParts
-	wasPatched bool // by the trainer's own patches
+	wasPatched bool  // by the trainer's own patches
+	early      int64 // as in Bytes
 	progress   Progress
 	peers      atomic.Int64
 	local      atomic.Int64
@@ -79,7 +80,7 @@ func (p *Puller) tryOnce(ctx context.Context, j job, before int64, times *timeli
 	if err := try.checkGuess(); err != nil {
 		return out, nil, err
 	}
-	out = Result{Commit: try.rev.Commit, Bytes: Bytes{Peers: try.peers.Load(), Local: try.local.Load()}}
+	out = Result{Commit: try.rev.Commit, Bytes: Bytes{Peers: try.peers.Load(), Local: try.local.Load(), Early: try.early}}
 	if lacking := folder.Shortfall(err); lacking > 0 && try.makeRoom(ctx, lacking) {
 		return out, nil, errors.Join(errMadeRoom, err)
 	} else if assemble.DiskFull(err) {
@@ -107,7 +108,7 @@ func (p *Puller) tryOnce(ctx context.Context, j job, before int64, times *timeli
 
 // makeRoom reports whether another try may find more room. A switch, which may be a rollback, matters more than a preparation.
 func (try *pullTry) makeRoom(ctx context.Context, bytes int64) bool {
-	return try.spares.GiveUp() || try.spools.GiveUp() || try.folder.MakeRoom(ctx, try.rev, bytes, false) ||
+	return try.spares.GiveUp() || try.spools.GiveUp() || try.earlySpools.GiveUp() || try.folder.MakeRoom(ctx, try.rev, bytes, false) ||
 		try.job.giveUpPrepared != nil && try.job.giveUpPrepared() || try.folder.MakeRoom(ctx, try.rev, bytes, true)
 }
 

@@ -6,6 +6,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"net/http"
@@ -17,6 +18,7 @@ import (
 	"granary/internal/client/hubcall"
 	"granary/internal/format/gitrules"
 	"granary/internal/format/modelcard"
+	"granary/internal/format/pullpatch"
 	"granary/internal/parallel"
 )
 
@@ -70,6 +72,9 @@ func (p *Pusher) prepare(ctx context.Context, files []*file) ([]*file, *hubcall.
 	beside.Wait()
 	if hubapi.Status(createErr) == http.StatusForbidden && hasCode(err, "RepoNotFound") {
 		return nil, nil, cannotCreate
+	}
+	if p.Early && upload != nil && p.start == p.Branch {
+		upload.Early = pullpatch.AttemptName(cmp.Or(p.Part.Step, rand.Text()), string(p.Part.attempt()))
 	}
 	if !slices.ContainsFunc(wanted, func(f *file) bool { return !f.inline }) {
 		uploadErr = nil // a full quota refuses an upload, but not a push that needs none

@@ -28,6 +28,8 @@ type Pusher struct {
 	KeepBase bool
 	// Earlier is for PushMemory: the files of the last commit that it made, if they are still in memory.
 	Earlier []*InMemory
+	// Early lets the branch's followers have each patch once it is stored. They publish nothing before the commit.
+	Early bool
 	// Public makes the repository public, and not private, if the push creates it.
 	Public bool
 	// StateDir is where a push leaves what the next one needs.

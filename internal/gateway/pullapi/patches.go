@@ -68,6 +68,16 @@ func (s *Server) ServePatches(mux api.Router, secret *rpc.Signing, pushed *pushe
 	mux.Handle("POST "+Prefix+"/plans", s.route((*call).plans))
 	mux.Handle("GET "+Prefix+"/patch/1/{file}", s.route((*call).patch))
 	mux.Handle("POST "+Prefix+"/patch/list", s.route((*call).patchList))
+	mux.Handle("GET "+Prefix+"/early/{branch...}", api.Handler(func(w http.ResponseWriter, r *http.Request) error {
+		return s.route((*call).watchEarly)(w, onTheBeat(r, true))
+	}))
+}
+
+func (p *patcher) signers() (keys []ed25519.PublicKey) {
+	for _, seed := range p.signing.Keys(signingPurpose) {
+		keys = append(keys, ed25519.NewKeyFromSeed(seed[:]).Public().(ed25519.PublicKey))
+	}
+	return keys
 }
 
 // namedFile is a file that the caller has named and may read.
@@ -134,10 +144,7 @@ func (c *call) planning() planning {
 
 // planEach returns the wire form of a pullpatch.Answer, in parts, with passes for some files.
 func (c *call) planEach(wanted, passed []namedFile, how planning, plan func(context.Context, namedFile) ([]byte, error)) ([][]byte, error) {
-	answer := pullpatch.Answer{TakesLists: how.records}
-	for _, seed := range c.patches.signing.Keys(signingPurpose) {
-		answer.Signers = append(answer.Signers, ed25519.NewKeyFromSeed(seed[:]).Public().(ed25519.PublicKey))
-	}
+	answer := pullpatch.Answer{TakesLists: how.records, Signers: c.patches.signers()}
 	bodies := make([][]byte, 1+len(wanted))
 	bodies[0] = pullpatch.AppendSigners(nil, answer.Signers)
 	if how.steps > 0 {
@@ -243,25 +250,33 @@ func parsePiece(file string, query url.Values) (pullpatch.Named, error) {
 	return pullpatch.Named{File: file, Request: req}, nil
 }
 
-// signedPiece checks access to the file and to every base before it looks in the cache, so a cached piece is refused as soon as
-// one of its files is.
-func (c *call) signedPiece(asked pullpatch.Named) (blocks, signature []byte, _ error) {
-	sum, err := api.ParseSHA256(asked.File)
-	if err != nil {
-		return nil, nil, err
+func (c *call) signedPiece(asked pullpatch.Named) (blocks, signature []byte, err error) {
+	if asked.IsEarly() {
+		blocks, err = c.earlyBlocks(asked)
+	} else {
+		blocks, err = c.committedBlocks(asked)
 	}
-	p, err := c.findFiles(sum, asked.Request)
-	if err != nil {
-		return nil, nil, err
-	}
-	blocks, err = c.patches.get(c.Request.Context(), "piece "+sum.String()+p.request.Query(), func(ctx context.Context) ([]byte, error) {
-		return c.patches.blocks(ctx, c.repo.ID, uint64(c.caller.ID.Share()), p)
-	})
 	if err != nil {
 		return nil, nil, err
 	}
 	seed := c.patches.signing.Keys(signingPurpose)[0]
-	return blocks, pullpatch.Sign(ed25519.NewKeyFromSeed(seed[:]), sum.String(), p.request, blocks), nil
+	return blocks, pullpatch.Sign(ed25519.NewKeyFromSeed(seed[:]), asked.File, asked.Request, blocks), nil
+}
+
+// committedBlocks checks access to the file and to every base before it looks in the cache, so a cached piece is refused as soon as
+// one of its files is.
+func (c *call) committedBlocks(asked pullpatch.Named) ([]byte, error) {
+	sum, err := api.ParseSHA256(asked.File)
+	if err != nil {
+		return nil, err
+	}
+	p, err := c.findFiles(sum, asked.Request)
+	if err != nil {
+		return nil, err
+	}
+	return c.patches.get(c.Request.Context(), "piece "+sum.String()+p.request.Query(), func(ctx context.Context) ([]byte, error) {
+		return c.patches.blocks(ctx, c.repo.ID, uint64(c.caller.ID.Share()), p)
+	})
 }
 
 func (c *call) findFiles(sum catalog.SHA256, req patch.Request) (p piece, err error) {

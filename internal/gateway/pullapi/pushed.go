@@ -48,7 +48,7 @@ func (p *patcher) planAsPushed(ctx context.Context, how planning, target files.L
 	var used int64
 	defer func() { memory.Done(ctx, used) }() // One request may plan hundreds of files, each in several steps.
 	if err := p.pushed.Outline(ctx, how.repo, target, func(r patch.Request, share float64) error {
-		if r = patch.Request(pairing(r)); slices.ContainsFunc(r, isUnusable) {
+		if r = patch.Request(pullpatch.Pairing(r)); slices.ContainsFunc(r, isUnusable) {
 			return nil
 		}
 		if i := slices.IndexFunc(r, func(s patch.Segment) bool { return s.Base != "" }); i >= 0 {
@@ -135,7 +135,7 @@ func (p *patcher) blocks(ctx context.Context, repo catalog.RepoID, user uint64, 
 	err := p.pushed.Each(ctx, repo, of.target, at, end, func(b pushed.Block) error {
 		r := b.Request
 		from, to := r[0].Offset, r[len(r)-1].End()
-		if !slices.Equal(pairing(r), pairing(whole.Within(from, to))) {
+		if !slices.Equal(pullpatch.Pairing(r), pullpatch.Pairing(whole.Within(from, to))) {
 			return nil
 		}
 		if err := codeTo(from); err != nil {
@@ -148,14 +148,4 @@ func (p *patcher) blocks(ctx context.Context, repo catalog.RepoID, user uint64, 
 		err = codeTo(end)
 	}
 	return blocks, err
-}
-
-// pairing returns which bytes a request compares with which, whatever their kinds. A file that has kept its layout is then
-// one segment, however many tensors it has.
-func pairing(r patch.Request) (p patch.Plan) {
-	for _, s := range r {
-		s.Kind, s.Lead = patch.Unknown, 0
-		p = p.Append(s)
-	}
-	return p
 }

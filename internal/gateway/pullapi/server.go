@@ -7,6 +7,7 @@
 package pullapi
 
 import (
+	"context"
 	"maps"
 	"net/http"
 	"strconv"
@@ -38,11 +39,15 @@ type Server struct {
 	cached  *answers.Cache // recipes
 	patches *patcher
 	passes  *signed.Codec[pass] // nil unless GivePasses was called
+
+	stopping context.Context
+	stop     func()
 }
 
 // New returns a Server, which caches up to patchCacheSize bytes of the patches that it has made.
 func New(auth *api.Auth, c *cache.Cache, reader *fileread.Reader, finder *dedup.Finder, patchCacheSize int) *Server {
-	return &Server{auth, c, reader, finder, answers.New(recipeCacheSize), newPatcher(reader, patchCacheSize), nil}
+	stopping, stop := context.WithCancel(context.Background())
+	return &Server{auth, c, reader, finder, answers.New(recipeCacheSize), newPatcher(reader, patchCacheSize), nil, stopping, stop}
 }
 
 // Register adds the API to a gateway's public routes.

@@ -46,6 +46,11 @@ func (s *Store) Each(ctx context.Context, repo catalog.RepoID, f files.Located, 
 	if err != nil {
 		return err
 	}
+	return s.read(ctx, blocks, visit)
+}
+
+// read visits the blocks whose pages can be read.
+func (s *Store) read(ctx context.Context, blocks []placed, visit func(pushed.Block) error) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	pages := byPage(blocks)

@@ -30,6 +30,8 @@ const (
 
 // Store is one gateway's view of the feed.
 type Store struct {
+	Notices *Notices
+
 	feed   *feed.Reader
 	reader *fileread.Reader
 	pages  *memory.Cache[pageKey, page]
@@ -60,10 +62,10 @@ type page struct {
 
 // New returns a Store that caches up to size bytes.
 func New(cluster *remote.Client, reader *fileread.Reader, size int64) *Store {
-	forPages := size / 3 * 2
-	return &Store{feed: feed.NewReader(cluster), reader: reader, ahead: semaphore.NewWeighted(forPages / 2), running: map[feed.Key]*search{},
+	forPages, forNotices := size/3*2, size/8
+	return &Store{Notices: newNotices(cluster, forNotices), feed: feed.NewReader(cluster), reader: reader, ahead: semaphore.NewWeighted(forPages / 2), running: map[feed.Key]*search{},
 		pages: memory.NewCache(forPages, func(_ pageKey, p page) int64 { return p.size }),
-		searches: memory.NewCache(size-forPages, func(_ feed.Key, s *search) int64 {
+		searches: memory.NewCache(size-forPages-forNotices, func(_ feed.Key, s *search) int64 {
 			if s.record == nil {
 				return 0
 			}

@@ -1,13 +1,20 @@
 package xetapi
 
 import (
+	"context"
 	"io"
 	"net/http"
 
 	"granary/internal/catalog"
+	"granary/internal/catalog/accounts"
+	"granary/internal/catalog/remote"
+	"granary/internal/catalog/repos"
+	"granary/internal/format/pullpatch"
 	"granary/internal/format/pushed"
+	"granary/internal/format/xet"
 	"granary/internal/gateway/api"
 	"granary/internal/gateway/memory"
+	"granary/internal/stager/feed"
 )
 
 // putPatched is putBundle for a bundle that comes as patches. After any refusal but a temporary one, the client sends it plain.
@@ -30,8 +37,24 @@ func (s *Server) putPatched(w http.ResponseWriter, r *http.Request, g grant) err
 		return api.BadBody(err)
 	}
 	return s.answerBundle(w, r, func(received func()) error {
-		return s.uploads.PutPatched(r.Context(), g.target(), hash, body, received)
+		err := s.uploads.PutPatched(r.Context(), g.target(), hash, body, received)
+		if attempt := r.URL.Query().Get(pullpatch.EarlyParameter); err == nil && attempt != "" {
+			s.tellFollowers(r.Context(), g, attempt, hash, body)
+		}
+		return err
 	})
+}
+
+// tellFollowers lets the followers of the token's branch have a bundle before the commit. It ignores a sender who may not write,
+// such as the author of a pull request.
+func (s *Server) tellFollowers(ctx context.Context, g grant, attempt string, hash xet.Hash, body []byte) {
+	access, err := remote.Granted(ctx, s.cluster, repos.GetAccess{User: g.Caller.User, Repo: g.Caller.Repo})
+	if err != nil || access < accounts.Write || memory.Use(ctx, pushed.ParseMemory(body)) != nil {
+		return
+	}
+	if b, _, err := pushed.ParseHead(body, hash); err == nil {
+		s.notices.Post(g.Hint, attempt, feed.Key{Repo: g.Caller.Repo, Bundle: hash}, b)
+	}
 }
 
 // putStart takes a manifest whose one file is the start of a file that is still being sent.

@@ -26,6 +26,7 @@ import (
 	"granary/internal/gateway/dedup"
 	"granary/internal/gateway/download"
 	"granary/internal/gateway/ingest"
+	"granary/internal/gateway/pushedblocks"
 	"granary/internal/gateway/signed"
 	"granary/internal/rpc"
 	"granary/internal/upload"
@@ -43,6 +44,7 @@ type Config struct {
 	Uploads   *ingest.Store
 	Dedup     *dedup.Finder
 	Downloads *download.Server
+	Notices   *pushedblocks.Notices
 	// AnonymousRead admits the tokens of callers who had no Hub token.
 	AnonymousRead bool
 }
@@ -53,6 +55,7 @@ type Server struct {
 	uploads       *ingest.Store
 	finder        *dedup.Finder
 	downloads     *download.Server
+	notices       *pushedblocks.Notices
 	anonymousRead bool
 
 	clusterID []byte
@@ -66,7 +69,7 @@ type Server struct {
 // New returns a Server.
 func New(cfg Config) *Server {
 	return &Server{
-		cluster: cfg.Cluster, uploads: cfg.Uploads, finder: cfg.Dedup, downloads: cfg.Downloads, anonymousRead: cfg.AnonymousRead,
+		cluster: cfg.Cluster, uploads: cfg.Uploads, finder: cfg.Dedup, downloads: cfg.Downloads, notices: cfg.Notices, anonymousRead: cfg.AnonymousRead,
 		clusterID: cfg.Secret.Seed[:4], tokens: signed.New[grant](cfg.Secret, "xet token"), offers: newOffers(),
 		senders: senders{requests: map[*http.Request]upload.Flow{}}, keepAliveEvery: keepAliveEvery,
 	}

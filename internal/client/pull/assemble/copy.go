@@ -51,7 +51,8 @@ func (p *part) copyLocal() error {
 		return err
 	}
 	err = eachSource(p.copies, func(src *os.File, c localCopy) error {
-		if s := p.file.Spare; s.Memory(c.target, c.target+int64(c.Len())) != nil && s.Path == c.path && c.offset == c.target {
+		if s := p.file.Spare; s.Memory(c.target, c.target+int64(c.Len())) != nil && s.Path == c.path && c.offset == c.target &&
+			s.Holds(c.target, c.target+int64(c.Len())) != "" {
 			return nil // The spare has these bytes already.
 		}
 		return copyRange(dst, src, c)

@@ -65,10 +65,11 @@ func (d *digest) add(block []byte) {
 }
 
 // take adds a range that has been hashed already, unless that began from another state than the digest has come to.
-func (d *digest) take(h *hashedRange) {
-	if d.sum.IsAt(h.From, h.start) {
+func (d *digest) take(h *hashedRange) (joins bool) {
+	if joins = d.sum.IsAt(h.From, h.start); joins {
 		d.sum, d.crc, d.at = h.sum, crc32c.Join(d.crc, h.crc, h.To-h.From), h.To
 	}
+	return joins
 }
 
 // readTo adds the file's bytes up to an offset, or to its end if that comes first.

@@ -35,6 +35,7 @@ type File struct {
 	// Reused, if set, is the draft, which must be changed only through it.
 	Reused Reused
 
+	adopted []*Stretch   // see Adopt
 	checked bool         // see IsChecked
 	patched atomic.Int64 // the bytes that NewPatching has counted as done
 }

@@ -46,9 +46,9 @@ type patchedFile struct {
 	writing  sync.Mutex // as in file
 }
 
-// NewPatching returns a Patching that needs every stretch. It adds the bytes that they give to done.
-func NewPatching(done *atomic.Int64) *Patching {
-	return &Patching{needs: func(*File, Range) bool { return true }, gave: func(f *File, r Range) {
+// NewPatching returns a Patching that needs every stretch, of only some files if those are given. It adds the bytes that they give to done.
+func NewPatching(done *atomic.Int64, only ...*File) *Patching {
+	return &Patching{needs: func(f *File, _ Range) bool { return len(only) == 0 || slices.Contains(only, f) }, gave: func(f *File, r Range) {
 		f.patched.Add(r.To - r.From)
 		done.Add(r.To - r.From)
 	}}
@@ -82,6 +82,9 @@ func (p *Patching) Expect(target *File, steps []Step) [][]*Stretch {
 	}
 	if needsAny {
 		f.final, p.files = stretches[len(steps)-1], append(p.files, f)
+	}
+	if len(target.adopted) > 0 {
+		f.final = slices.SortedFunc(slices.Values(slices.Concat(f.final, target.adopted)), func(a, b *Stretch) int { return cmp.Compare(a.From, b.From) })
 	}
 	return stretches
 }
@@ -131,14 +134,21 @@ func (p *Patching) Run(ctx context.Context, ready func() error, fetch func(conte
 
 // await waits until a stretch has been applied.
 func (p *Patching) await(s *Stretch) error {
+	var lost <-chan struct{}
+	if s.early != nil {
+		lost = s.lost.Done()
+	}
 	select {
 	case <-s.applied:
-		return nil
+	case <-lost:
 	case <-p.failed:
-		return errNotGiven
 	case <-p.ctx.Done():
 		return context.Cause(p.ctx)
 	}
+	if !s.isApplied() {
+		return errNotGiven
+	}
+	return nil
 }
 
 // isCovered reports whether the needed stretches give all of the file.
@@ -156,14 +166,20 @@ func (f *patchedFile) isCovered() bool {
 // join gives a digest all of the file, as its stretches are applied.
 func (f *patchedFile) join(ctx context.Context, d *digest) error {
 	for _, s := range f.final {
-		if err := f.patching.await(s); err != nil {
+		if s.early != nil && s.early.Spare != d.spare {
+			return errNotGiven // It lies in another file than the draft.
+		} else if err := f.patching.await(s); err != nil {
 			return err
+		} else if s.early != nil {
+			f.patching.gave(f.File, s.Range)
 		}
 		if s.hashed != nil {
 			if err := d.readTo(ctx, s.hashed.From); err != nil {
 				return err
 			}
-			d.take(s.hashed)
+			if !d.take(s.hashed) && len(f.adopted) > 0 {
+				return errNotGiven // Those are of another version, so reading on would be in vain.
+			}
 		}
 		if err := d.readTo(ctx, s.To); err != nil {
 			return err

@@ -32,17 +32,25 @@ type Fill func(data []byte, holds string) []sha256lanes.Waypoint
 // Stretch is a range of one version of a file, which a patch will give.
 type Stretch struct {
 	Range
-	file    *patchedFile
-	follows string     // the SHA-256 of the version that earlier stretches leave in the draft, if there are any
-	after   []*Stretch // those of them that overlap this one
-	isFinal bool       // it is of the version that is wanted
+	file    *patchedFile // nil if it is early
+	follows string       // the SHA-256 of the version that earlier stretches leave in the draft, if there are any
+	after   []*Stretch   // those of them that overlap this one
+	isFinal bool         // it is of the version that is wanted
 	applied chan struct{}
 	hashed  *hashedRange // nil unless it is final and has waypoints
+
+	early *Early
+	lost  context.Context // ends once an early stretch has been applied, or never will be
+	lose  func()
 }
 
 // Apply applies the stretch on any core, once the version before it is there. It may be called once, during Patching.Run. It
 // returns at once, with a channel that is closed if that succeeds.
 func (s *Stretch) Apply(next Blocks) (applied <-chan struct{}) {
+	if s.early != nil {
+		go s.early.apply(s, next)
+		return s.lost.Done()
+	}
 	p := s.file.patching
 	p.work.Go(func() error {
 		for _, before := range s.after {
@@ -81,7 +89,7 @@ func (s *Stretch) apply(ctx context.Context, next Blocks) error {
 			break
 		}
 		if data := mapped.Memory(at, at+int64(n)); data != nil {
-			spare.Touch(func() { s.hash(at, data, fill(data, cmp.Or(s.follows, mapped.SHA256))) })
+			spare.Touch(func() { s.hash(at, data, fill(data, cmp.Or(s.follows, mapped.Holds(at, at+int64(n))))) })
 		} else {
 			err = s.write(draft, at, n, fill)
 		}

@@ -10,7 +10,7 @@ import (
 	"io"
 	"sync/atomic"
 
-	"granary/internal/parallel"
+	"golang.org/x/sync/errgroup"
 )
 
 // ErrWrong means that the bytes which were received for a part do not have its hash.
@@ -54,6 +54,13 @@ type Patches interface {
 	IsEarlier() bool
 }
 
+// Growing is Patches whose parts come into being while it is being fetched. Wanted lists none of them.
+type Growing interface {
+	Patches
+	// More waits until further parts are wanted. ok is false once there will be no more, or ctx has ended.
+	More(ctx context.Context) (wanted []int, ok bool)
+}
+
 // MostPatchesAtOnce is how many calls of FromHub a Fetcher makes at a time for Patches, which bound their bytes themselves.
 const MostPatchesAtOnce = 64
 
@@ -76,10 +83,24 @@ func (HubOnly) Fetch(ctx context.Context, s Set) (Received, error) {
 	if _, arePatches := s.(Patches); arePatches {
 		atOnce = MostPatchesAtOnce
 	}
-	err := parallel.For(ctx, len(wanted), atOnce, func(ctx context.Context, n int) error {
-		received, err := s.FromHub(ctx, wanted[n])
-		total.Add(received)
-		return err
-	})
+	fetching, ctx := errgroup.WithContext(ctx)
+	fetching.SetLimit(atOnce)
+	growing, grows := s.(Growing)
+	for more := true; more; {
+		for _, i := range wanted {
+			fetching.Go(func() error {
+				if ctx.Err() != nil {
+					return context.Cause(ctx)
+				}
+				received, err := s.FromHub(ctx, i)
+				total.Add(received)
+				return err
+			})
+		}
+		if more = grows; more {
+			wanted, more = growing.More(ctx)
+		}
+	}
+	err := fetching.Wait()
 	return Received{Hub: total.Load()}, err
 }

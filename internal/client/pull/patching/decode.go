@@ -45,20 +45,22 @@ func (b bases) fit(plan pullpatch.Plan) bool {
 	return len(sample) == 0 || b.read(plan.Sample, sample, "") == nil && patch.BaseSum(sample) == plan.SampleSum
 }
 
-// decoder returns the data of a piece, whose wire form load gives when it is first needed.
+// decoder returns the data of a piece from an offset in its file on. The piece's wire form is loaded when it is first needed.
 //
 // Failures are ignored. A base that was altered may give wrong bytes without any, so it is the file's SHA-256 that
 // reveals all of them, and then only the wrong parts are fetched.
-func (b bases) decoder(r patch.Request, load func() []byte) assemble.Blocks {
+func (b bases) decoder(r patch.Request, from int64, load func() []byte) assemble.Blocks {
 	var blocks []byte
 	return func() (int, assemble.Fill) {
 		if load != nil {
 			blocks, load = pullpatch.Blocks(load()), nil
 		}
-		next, rest := pullpatch.NextBlock(blocks)
+		var next pullpatch.Block
 		var block patch.Request
-		block, r = r.Split(next.Len)
-		blocks = rest
+		for skips := true; skips; skips = len(block) > 0 && block[0].Offset < from {
+			next, blocks = pullpatch.NextBlock(blocks)
+			block, r = r.Split(next.Len)
+		}
 		return block.Len(), func(data []byte, holds string) []sha256lanes.Waypoint {
 			if b.read(block, data, holds) == nil && len(next.Coded) > 0 {
 				_ = patch.Decode(data, data, next.Coded)

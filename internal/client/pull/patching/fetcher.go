@@ -71,7 +71,7 @@ func (f *Fetcher) Fetch(ctx context.Context, into *assemble.Patching) (total par
 		})
 		if err != nil {
 			f.giveUp(ctx, err)
-		} else if len(sets) > 0 && f.Fetched != nil {
+		} else if len(f.Plans.batches) > 0 && f.Fetched != nil {
 			f.Fetched()
 		}
 		return err == nil
@@ -94,20 +94,27 @@ func (f *Fetcher) newSets(b *batch, answer pullpatch.Answer, into *assemble.Patc
 		}
 		steps := plan.Steps(b.files[i].SHA256)
 		pieces, expected := make([][]*piece, len(steps)), make([]assemble.Step, len(steps))
+		owners := make([][]*piece, len(steps)) // of each range that is expected
 		for n, step := range steps {
+			expected[n].SHA256 = step.SHA256
 			for _, r := range step.Pieces() {
 				if len(r.Bases()) == 0 && !step.IsAsPushed() {
 					continue // The hub would have to code what it can send plain.
 				}
-				pieces[n] = append(pieces[n], &piece{Named: pullpatch.Named{File: step.SHA256, Request: r}, group: i / assemble.MostFilesAtOnce})
+				p := &piece{Named: pullpatch.Named{File: step.SHA256, Request: r}, group: i / assemble.MostFilesAtOnce}
+				pieces[n] = append(pieces[n], p)
+				for _, lacking := range b.files[i].Lacks(assemble.Range{From: r[0].Offset, To: r[len(r)-1].End()}) {
+					expected[n].Ranges, owners[n] = append(expected[n].Ranges, lacking), append(owners[n], p)
+				}
 			}
-			expected[n] = assemble.Step{SHA256: step.SHA256, Ranges: rangesOf(pieces[n])}
 		}
 		if b.bases.fit(plan) {
 			stretches := into.Expect(b.files[i], expected)
 			for n := range steps {
-				for k, p := range pieces[n] {
-					p.stretch = stretches[n][k]
+				for k, p := range owners[n] {
+					if stretches[n][k] != nil {
+						p.stretches = append(p.stretches, stretches[n][k])
+					}
 				}
 			}
 		}
@@ -116,7 +123,7 @@ func (f *Fetcher) newSets(b *batch, answer pullpatch.Answer, into *assemble.Patc
 		}
 	}
 	for age, pieces := range slices.Backward(byAge[:]) {
-		if slices.ContainsFunc(pieces, func(p *piece) bool { return p.stretch != nil }) {
+		if slices.ContainsFunc(pieces, (*piece).isNeeded) {
 			s := f.newSet(pieces, answer.TakesLists)
 			s.bases, s.signers, s.isEarlier = b.bases, answer.Signers, age > 0
 			s.spool = f.Spools.add(filepath.Dir(b.files[0].DraftPath()))
@@ -124,13 +131,6 @@ func (f *Fetcher) newSets(b *batch, answer pullpatch.Answer, into *assemble.Patc
 		}
 	}
 	return sets
-}
-
-func rangesOf(pieces []*piece) (ranges []assemble.Range) {
-	for _, p := range pieces {
-		ranges = append(ranges, assemble.Range{From: p.Request[0].Offset, To: p.Request[len(p.Request)-1].End()})
-	}
-	return ranges
 }
 
 // newSet returns the set of one step's pieces. Its parts and its id depend only on the plans, not on which pieces are needed or

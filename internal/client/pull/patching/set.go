@@ -23,9 +23,11 @@ var errNotHere = errors.New("this server does not have the patch")
 // piece is the patch for one range of a file.
 type piece struct {
 	pullpatch.Named
-	group   int               // files of one group are put together at the same time
-	stretch *assemble.Stretch // nil if this server does not need the piece
+	group     int                 // files of one group are put together at the same time
+	stretches []*assemble.Stretch // the parts of it that this server needs
 }
+
+func (p *piece) isNeeded() bool { return len(p.stretches) > 0 }
 
 // part is the pieces that are fetched by one request.
 type part struct {
@@ -67,7 +69,7 @@ func (s *set) Has(i int) bool  { return s.parts[i].spooledAt.Load() != nil && !s
 
 func (s *set) Wanted() (wanted []int) {
 	for i, p := range s.parts {
-		if !p.done.Load() && slices.ContainsFunc(p.pieces, func(p *piece) bool { return p.stretch != nil }) {
+		if !p.done.Load() && slices.ContainsFunc(p.pieces, (*piece).isNeeded) {
 			wanted = append(wanted, i)
 		}
 	}
@@ -139,14 +141,13 @@ func (s *set) handOver(p *part, wire []byte) {
 	}
 	loadOnce := sync.OnceValue(load)
 	for i, piece := range p.pieces {
-		if piece.stretch == nil {
-			continue
-		}
-		applied := piece.stretch.Apply(s.bases.decoder(piece.Request, func() []byte { return loadOnce()[i] }))
-		if mustWait {
-			select {
-			case <-applied:
-			case <-s.ended:
+		for _, stretch := range piece.stretches {
+			applied := stretch.Apply(s.bases.decoder(piece.Request, stretch.From, func() []byte { return loadOnce()[i] }))
+			if mustWait {
+				select {
+				case <-applied:
+				case <-s.ended:
+				}
 			}
 		}
 	}

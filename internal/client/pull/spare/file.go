@@ -3,10 +3,13 @@ package spare
 import (
 	"os"
 	"path"
+	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sys/unix"
 
+	"granary/internal/format/recipe"
 	"granary/internal/linux"
 )
 
@@ -26,6 +29,10 @@ type File struct {
 	file   *os.File
 	mapped mapping
 	copied int64 // Only so much of mapped may be touched. The rest has no pages yet, and there may be no room for them.
+
+	closing sync.RWMutex // is locked for reading during Change
+	mu      sync.Mutex
+	spoiled recipe.Runs
 }
 
 func create(dir string, o Original) (_ *File, err error) {
@@ -105,8 +112,37 @@ func (f *File) Memory(from, to int64) []byte {
 	return f.mapped.bytes[from:to:to]
 }
 
+// Holds returns the SHA-256 of the original, unless some of the bytes [from, to) have been spoiled.
+func (f *File) Holds(from, to int64) string {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if slices.ContainsFunc(f.spoiled, func(r recipe.Run) bool { return int64(r.From) < to && from < int64(r.To) }) {
+		return ""
+	}
+	return f.SHA256
+}
+
+// Spoil says that the bytes [from, to) may no longer be the original's. It does nothing if f is nil.
+func (f *File) Spoil(from, to int64) {
+	if f != nil {
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		f.spoiled = recipe.Merge(append(f.spoiled, recipe.Run{From: int(from), To: int(to)}))
+	}
+}
+
+// Change calls change with the Memory of a spare that is whole, unless its Stock has given it up. It may be called at any time.
+func (f *File) Change(from, to int64, change func([]byte)) (finished bool) {
+	f.closing.RLock()
+	defer f.closing.RUnlock()
+	data := f.Memory(from, to)
+	return data != nil && Touch(func() { change(data) })
+}
+
 func (f *File) close() {
 	if f != nil {
+		f.closing.Lock()
+		defer f.closing.Unlock()
 		f.mapped.close()
 		f.copied = 0
 		f.file.Close()

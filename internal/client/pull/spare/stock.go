@@ -127,6 +127,29 @@ func (p *place) grow(dir string) {
 	}
 }
 
+// Inventory is what a Stock has at one time.
+type Inventory struct {
+	Live   []Original
+	Spares []*File // for each of those, or nil if it has no whole one
+	Dir    string
+	Room   int64 // how many more bytes may be written there
+}
+
+// Inventory returns false if no spare is whole.
+func (s *Stock) Inventory() (all Inventory, hasAny bool) {
+	for _, p := range s.places {
+		var whole *File
+		if p.lacking() == 0 {
+			whole, hasAny = p.spare, true
+		}
+		all.Live, all.Spares = append(all.Live, p.Original), append(all.Spares, whole)
+	}
+	if hasAny {
+		all.Dir, all.Room = s.dir, s.RoomIn(s.dir)/2
+	}
+	return all, hasAny
+}
+
 // Draft is a weight file that a pull is about to put together.
 type Draft struct {
 	Name string // its path in the repository

@@ -182,7 +182,7 @@ func (n *Node) Hold(sets []parts.Set, keepsUp bool) {
 		}
 	}
 	for _, s := range n.all() {
-		if held[s.id] {
+		if held[s.id] || s.grows.Load() {
 			s.released.Store(nil)
 		} else {
 			s.released.CompareAndSwap(nil, &now)

@@ -31,6 +31,7 @@ type session struct {
 
 	released   atomic.Pointer[time.Time] // since when it stays only for its peers, if it does
 	hub, peers atomic.Int64              // bytes received since Fetch last returned
+	grows      atomic.Bool               // the set is a parts.Growing that is being fetched
 	offers     offers
 	turns      turns
 
@@ -54,6 +55,8 @@ func newSession(n *Node, set parts.Set) *session {
 	if patches, ok := set.(parts.Patches); ok {
 		s.plan.SmallParts, s.plan.IsBehind = true, patches.IsEarlier()
 	}
+	_, grows := set.(parts.Growing)
+	s.grows.Store(grows)
 	s.offers.listed = make([]bool, set.Len())
 	return s
 }
@@ -76,6 +79,9 @@ func (s *session) want(wanted []int) <-chan struct{} {
 	filled := make(chan struct{})
 	s.post(func(now time.Time) {
 		s.plan.Want(now, wanted)
+		if s.grows.Load() {
+			s.plan.ExpectMore(now, true)
+		}
 		if orders, ok := s.node.fleet.Load().inheritance(); ok && !s.hasBegun && !s.plan.IsBehind {
 			s.plan.Inherit(orders)
 		}
@@ -90,8 +96,12 @@ func (s *session) want(wanted []int) <-chan struct{} {
 
 // fetch waits for the wanted parts. A failure ends the session.
 func (s *session) fetch(ctx context.Context) (_ parts.Received, err error) {
+	filled := s.want(s.set.Wanted())
+	if growing, ok := s.set.(parts.Growing); ok {
+		s.grow(ctx, growing)
+	}
 	select {
-	case <-s.want(s.set.Wanted()):
+	case <-filled:
 	case <-ctx.Done():
 		err = context.Cause(ctx)
 	case <-s.ctx.Done():
@@ -101,6 +111,15 @@ func (s *session) fetch(ctx context.Context) (_ parts.Received, err error) {
 		s.close()
 	}
 	return parts.Received{Hub: s.hub.Swap(0), Peers: s.peers.Swap(0)}, err
+}
+
+// grow wants a set's parts as they come into being.
+func (s *session) grow(ctx context.Context, set parts.Growing) {
+	defer s.grows.Store(false)
+	for wanted, ok := set.More(ctx); ok && s.ctx.Err() == nil; wanted, ok = set.More(ctx) {
+		s.post(func(now time.Time) { s.plan.Want(now, wanted) })
+	}
+	s.post(func(now time.Time) { s.plan.ExpectMore(now, false) })
 }
 
 // offerCopied offers peers the parts that have been copied from local files since it was last called.

@@ -103,6 +103,8 @@ type Plan struct {
 	despairs bool      // see despairAfter
 	lastPart time.Time // when a part last arrived
 
+	expectsMore bool // see ExpectMore
+
 	duties        *peering.Duties // nil until the tracker has answered, unless they are inherited
 	inherited     bool            // Inherit was called
 	hasJoinedLate bool            // it has fetched nothing yet, and every other server has finished
@@ -123,7 +125,10 @@ func New(n int, seed uint64) *Plan {
 // Want adds parts to fetch.
 func (p *Plan) Want(now time.Time, parts []int) {
 	if p.left == 0 {
-		p.lastBusy, p.lastPart, p.due = now, now, now
+		p.lastBusy, p.lastPart = now, now
+	}
+	if p.Done() {
+		p.due = now
 		p.duties = nil // A server that was done has no sources, so it waits for the tracker to name some.
 	}
 	for _, i := range parts {
@@ -132,6 +137,14 @@ func (p *Plan) Want(now time.Time, parts []int) {
 			p.open.set(i)
 			p.left++
 		}
+	}
+}
+
+// ExpectMore says whether more parts will be wanted. Until then the server is not done, and keeps its duties and sources.
+func (p *Plan) ExpectMore(now time.Time, more bool) {
+	if p.expectsMore = more; p.Done() {
+		p.due = now
+		p.dropAll()
 	}
 }
 
@@ -158,7 +171,7 @@ func (p *Plan) addSources(since time.Time, list []peering.Source) {
 func (p *Plan) Wants(part int) bool { return p.wanted.has(part) }
 
 // Done reports whether every wanted part is stored.
-func (p *Plan) Done() bool { return p.left == 0 }
+func (p *Plan) Done() bool { return p.left == 0 && !p.expectsMore }
 
 // Ordered records the tracker's answer to the last announce.
 func (p *Plan) Ordered(now time.Time, o peering.Orders) {
@@ -357,7 +370,7 @@ func (p *Plan) removeFetch(f *Fetch) bool {
 // Next returns what to do. Call it after every event, and a few times a second. Carry out Watch and Start before
 // Unwatch and Cancel, because the same source or request may be in both.
 func (p *Plan) Next(now time.Time) Steps {
-	if !p.Done() {
+	if p.left > 0 {
 		p.findLate(now)
 		p.askPeers(now)
 		p.askHub(now)

@@ -1,0 +1,134 @@
+package assemble
+
+// This file patches a spare before the commit, when the new file's SHA-256 and size are not known yet.
+//
+// Its stretches are hashed like any others. A File that adopts them needs only the rest of its patch, and is checked by its
+// SHA-256 as always. So the pieces of a push that was never committed cost time, and cannot give a wrong file.
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/semaphore"
+
+	"granary/internal/client/pull/spare"
+)
+
+// Early is the stretches that one attempt has for one spare. It is safe for concurrent use.
+type Early struct {
+	Spare   *spare.File
+	cores   *semaphore.Weighted
+	ctx     context.Context
+	cancel  func()
+	writing sync.RWMutex // is locked for reading while a block is applied
+
+	mu        sync.Mutex
+	stretches []*Stretch // in order
+}
+
+// NewEarly returns an Early that takes one of the cores for each stretch that it is applying. It must be stopped.
+func NewEarly(s *spare.File, cores *semaphore.Weighted) *Early {
+	e := &Early{Spare: s, cores: cores}
+	e.ctx, e.cancel = context.WithCancel(context.Background())
+	return e
+}
+
+// Expect returns a Stretch for a range, which must then be applied or given up. It returns nil if the range lies outside the
+// spare, or overlaps another.
+func (e *Early) Expect(r Range) *Stretch {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if r.To > e.Spare.Size || len(overlapping(e.stretches, r)) > 0 {
+		return nil
+	}
+	s := &Stretch{Range: r, early: e, isFinal: true, applied: make(chan struct{})}
+	s.lost, s.lose = context.WithCancel(e.ctx)
+	at, _ := slices.BinarySearchFunc(e.stretches, r.From, func(s *Stretch, from int64) int { return cmp.Compare(s.From, from) })
+	e.stretches = slices.Insert(e.stretches, at, s)
+	return s
+}
+
+// GiveUp says that an early stretch will not come.
+func (s *Stretch) GiveUp() {
+	s.early.writing.Lock() // It may have come from somewhere else just now, and no block may be written once it counts as lost.
+	defer s.early.writing.Unlock()
+	s.lose()
+}
+
+func (e *Early) apply(s *Stretch, next Blocks) {
+	defer s.lose() // Whoever waits for it then looks whether it has been applied.
+	if e.cores.Acquire(e.ctx, 1) != nil {
+		return
+	}
+	defer e.cores.Release(1)
+	holds := e.Spare.Holds(s.From, s.To)
+	e.Spare.Spoil(s.From, s.To)
+	for at := s.From; at < s.To; {
+		n, fill := next()
+		if n == 0 || at+int64(n) > s.To || !e.write(s, at, n, func(data []byte) { s.hash(at, data, fill(data, holds)) }) {
+			return
+		}
+		at += int64(n)
+	}
+	close(s.applied)
+}
+
+func (e *Early) write(s *Stretch, at int64, n int, change func(data []byte)) bool {
+	e.writing.RLock()
+	defer e.writing.RUnlock()
+	return s.lost.Err() == nil && e.Spare.Change(at, at+int64(n), change)
+}
+
+// Stop gives up the stretches that have not been applied. Once it has returned, nothing more is written to the spare.
+func (e *Early) Stop() {
+	e.writing.Lock()
+	defer e.writing.Unlock()
+	e.cancel()
+}
+
+// Adopt has a Patching take the stretches that have been applied, or are still to be, for those of the file. The file's one
+// step must have only the ranges that Lacks gives. It stays unchecked unless its draft is that spare.
+func (f *File) Adopt(e *Early) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	f.adopted = slices.DeleteFunc(slices.Clone(e.stretches), func(s *Stretch) bool { return s.lost.Err() != nil && !s.isApplied() })
+}
+
+// HasAdopted reports whether the file counts on some stretches of e.
+func (f *File) HasAdopted(e *Early) bool { return len(f.adopted) > 0 && f.adopted[0].early == e }
+
+// Lacks returns the parts of a range that the file has not adopted.
+func (f *File) Lacks(r Range) (gaps []Range) {
+	for _, s := range overlapping(f.adopted, r) {
+		if r.From < s.From {
+			gaps = append(gaps, Range{r.From, s.From})
+		}
+		r.From = s.To
+	}
+	if r.From < r.To {
+		gaps = append(gaps, r)
+	}
+	return gaps
+}
+
+// Disown undoes Adopt, once the Early has been stopped. It reports whether the file had adopted stretches in vain. It is then ready
+// for another Patching.
+func (f *File) Disown(done func(n int64)) (wasInVain bool) {
+	wasInVain, f.adopted = len(f.adopted) > 0 && !f.checked, nil
+	if wasInVain {
+		f.Spare.Spoil(0, f.Size)
+		done(-f.patched.Swap(0))
+	}
+	return wasInVain
+}
+
+func (s *Stretch) isApplied() bool {
+	select {
+	case <-s.applied:
+		return true
+	default:
+		return false
+	}
+}
