@@ -85,9 +85,7 @@ func (p *Puller) endAttempt() {
 func (try *pullTry) patchAfterEarly(ctx context.Context, files []*assemble.File, plans *patching.Plans, room func() (int64, error)) error {
 	err := try.patch(ctx, assemble.NewPatching(&try.progress.Done), plans, room)
 	try.attempt.End()
-	inVain := slices.DeleteFunc(slices.Clone(files), func(f *assemble.File) bool {
-		return !f.Disown(func(n int64) { try.progress.Done.Add(n) })
-	})
+	inVain := slices.DeleteFunc(slices.Clone(files), func(f *assemble.File) bool { return !f.Disown(&try.progress.Done) })
 	if err != nil || len(inVain) == 0 {
 		try.early = try.attempt.Received()
 		return err

@@ -10,6 +10,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sync/semaphore"
 
@@ -115,11 +116,11 @@ func (f *File) Lacks(r Range) (gaps []Range) {
 
 // Disown undoes Adopt, once the Early has been stopped. It reports whether the file had adopted stretches in vain. It is then ready
 // for another Patching.
-func (f *File) Disown(done func(n int64)) (wasInVain bool) {
+func (f *File) Disown(done *atomic.Int64) (wasInVain bool) {
 	wasInVain, f.adopted = len(f.adopted) > 0 && !f.checked, nil
 	if wasInVain {
 		f.Spare.Spoil(0, f.Size)
-		done(-f.patched.Swap(0))
+		done.Add(-f.patched.Swap(0))
 	}
 	return wasInVain
 }
