@@ -93,7 +93,7 @@ func TestAFollowerPatchesEarlyAndPublishesOnlyWhatIsCommitted(t *testing.T) {
 	}
 	abandon := func() {
 		t.Helper()
-		trainer.abandon(contentsOf(t, cp.Next(checkpoint.SmallStep)), base, server, func() bool { return server.early.Load() == bundles })
+		trainer.abandon(contentsOf(t, cp.Next(checkpoint.SmallStep)), base, server, func() bool { return server.early.Load() >= bundles })
 		live.areIn(t, server.dir)
 	}
 

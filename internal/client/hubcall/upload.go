@@ -94,11 +94,11 @@ func (u *Upload) SendBundle(ctx context.Context, bundle xet.Hash, body [][]byte)
 
 // SendPatched implements xetupload.OwnHub.
 func (u *Upload) SendPatched(ctx context.Context, bundle xet.Hash, body [][]byte) (refused bool, _ error) {
-	path := "/v1/patched/" + bundle.String()
+	var query string
 	if u.Early != "" {
-		path += "?" + url.Values{pullpatch.EarlyParameter: {u.Early}}.Encode()
+		query = "?" + url.Values{pullpatch.EarlyParameter: {u.Early}}.Encode()
 	}
-	err := u.sendBundle(ctx, path, body)
+	err := u.sendBundle(ctx, "/v1/patched/"+bundle.String()+query, body)
 	return slices.Contains([]int{http.StatusBadRequest, http.StatusNotFound, http.StatusRequestEntityTooLarge}, hubapi.Status(err)), err
 }
 

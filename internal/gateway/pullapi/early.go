@@ -88,7 +88,8 @@ func (l *listener) next(all []pushedblocks.Notice) (news pullpatch.News, notices
 		}
 	}
 	hasThem := l.attempt == l.watch.Attempt && len(notices) == l.watch.Heard
-	if l.read, l.watch.Attempt = len(all), ""; hasThem || len(notices) == 0 {
+	l.read, l.watch.Attempt = len(all), ""
+	if hasThem || len(notices) == 0 {
 		return news, nil
 	}
 	if !l.isNamed {

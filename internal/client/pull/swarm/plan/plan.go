@@ -142,7 +142,8 @@ func (p *Plan) Want(now time.Time, parts []int) {
 
 // ExpectMore says whether more parts will be wanted. Until then the server is not done, and keeps its duties and sources.
 func (p *Plan) ExpectMore(now time.Time, more bool) {
-	if p.expectsMore = more; p.Done() {
+	p.expectsMore = more
+	if p.Done() {
 		p.due = now
 		p.dropAll()
 	}
