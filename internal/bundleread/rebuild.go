@@ -78,7 +78,7 @@ func (r *Reader) fromCarriers(ctx context.Context, g storage.Generation, t *targ
 		return t.put(int64(g.Ref.BodyLen), x.Table)
 	}
 	if err = r.rebuildBy(ctx, x, g, t); err != nil && g.Patch.IsDeep() {
-		if plain := r.plainIntermediates(ctx, x); len(plain) > 0 {
+		if plain := r.plainIntermediates(ctx, r.Source(ctx, g.CarrierRefs...), x); len(plain) > 0 {
 			return r.rebuildBy(ctx, x.WithPlain(plain), g, t)
 		}
 	}
@@ -86,20 +86,26 @@ func (r *Reader) fromCarriers(ctx context.Context, g storage.Generation, t *targ
 }
 
 // plainIntermediates lists those of a patch's intermediates that are plain by now, as a lost one is once it has been uploaded again.
-func (r *Reader) plainIntermediates(ctx context.Context, x *pack.Index) (plain []xet.Hash) {
-	var hashes []xet.Hash
-	for _, base := range x.Bases {
-		if _, isIntermediate := x.SiteOf(base.Hash); isIntermediate {
-			hashes = append(hashes, base.Hash)
-		}
-	}
-	found, _ := remote.Read(ctx, r.cluster, storage.GetBundles{Hashes: hashes}) // the read has failed already
+func (r *Reader) plainIntermediates(ctx context.Context, src *Source, x *pack.Index) (plain []xet.Hash) {
+	defer src.Close()
+	found, _ := remote.Read(ctx, r.cluster, storage.GetBundles{Hashes: intermediatesOf(src, x)}) // the read has failed already
 	for _, b := range found {
 		if b.IsPlainAndReadable() {
 			plain = append(plain, b.Ref.Hash)
 		}
 	}
 	return plain
+}
+
+// intermediatesOf lists those at every depth, as far down as their indexes can be read.
+func intermediatesOf(src *Source, x *pack.Index) (hashes []xet.Hash) {
+	opened, _ := x.Intermediates(src)
+	for hash, inner := range opened {
+		if hashes = append(hashes, hash); inner != nil {
+			hashes = append(hashes, intermediatesOf(src, inner)...)
+		}
+	}
+	return hashes
 }
 
 func (r *Reader) rebuildBy(ctx context.Context, x *pack.Index, g storage.Generation, t *target) error {

@@ -271,6 +271,8 @@ const (
 	PiecesAreRecords = V8
 	// PatchesHaveReceipts lets a gateway ask stagers what they have hashed of pushed patches: see stager/hashrelay/receipt.go.
 	PatchesHaveReceipts = V8
+	// PatchesFormChains lets a patch lean on one that has an intermediate itself: see storage/intermediates.go.
+	PatchesFormChains = V8
 	// QueriesCanBeAwaited lets the leader hold an answer until it changes: see remote.Await.
 	QueriesCanBeAwaited = V8
 	// PreparationsOutlastOutages judges no bundle again while the same nodes are down: see files.PrepareFiles.

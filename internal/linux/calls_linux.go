@@ -18,6 +18,7 @@ const (
 	SocketPriority = unix.SO_PRIORITY
 	HugePages      = unix.MADV_HUGEPAGE
 	NoHugePages    = unix.MADV_NOHUGEPAGE
+	FreeLazily     = unix.MADV_FREE
 	PopulateRead   = unix.MADV_POPULATE_READ
 	PopulateWrite  = unix.MADV_POPULATE_WRITE
 )

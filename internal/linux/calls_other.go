@@ -12,7 +12,7 @@ import (
 
 // These constants and functions only let the binary build. The functions return Require's error, or panic with it if
 // they cannot return one.
-const PollPeerClosed, CloseOnExec, SocketPriority, HugePages, NoHugePages, PopulateRead, PopulateWrite = 0, 0, 0, 0, 0, 0, 0
+const PollPeerClosed, CloseOnExec, SocketPriority, HugePages, NoHugePages, FreeLazily, PopulateRead, PopulateWrite = 0, 0, 0, 0, 0, 0, 0, 0
 
 func TotalMemory() int64                      { panic(Require()) }
 func IdleTime() (time.Duration, error)        { return 0, Require() }

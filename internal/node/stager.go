@@ -28,7 +28,7 @@ func (f *Stager) Run(ctx context.Context) error {
 			return service{}, err
 		}
 		s, err := stager.New(stager.Config{Name: f.Name, URL: m.self.URL, Folder: folder,
-			Capacity: int64(f.StagingSize), Memory: int64(f.Memory) / 8 * 5, HashMemory: int64(f.Memory) / 4, Cluster: m.client})
+			Capacity: int64(f.StagingSize), Memory: int64(f.Memory) / 8 * 5, HashMemory: int64(f.Memory) / 4, LatestMemory: int64(f.Memory), Cluster: m.client})
 		if err != nil {
 			return service{}, err
 		}

@@ -34,6 +34,7 @@ import (
 	"granary/internal/stager/feed"
 	"granary/internal/stager/hashrelay"
 	"granary/internal/stager/kept"
+	"granary/internal/stager/latest"
 	"granary/internal/stager/recode"
 )
 
@@ -51,7 +52,9 @@ type Config struct {
 	Memory    int64 // the memory for jobs; 0 means 2 GiB
 	// HashMemory is the memory for SHA-256 checks.
 	HashMemory int64
-	Cluster    *remote.Client
+	// LatestMemory is the limit of a latest.Store.
+	LatestMemory int64
+	Cluster      *remote.Client
 }
 
 // Stager serves the staged copies in one folder, and works for the leader.
@@ -95,6 +98,7 @@ func New(cfg Config) (*Stager, error) {
 	s.bundles.LimitMemory(room / 8)
 	s.hasher = hashrelay.NewWorker(s.bundles, s.shelf, cfg.Cluster.Roster, cfg.HashMemory)
 	s.coder = recode.NewCoder(cfg.Cluster, s.bundles)
+	s.coder.Latest = latest.New(cfg.LatestMemory)
 	s.receiver = recode.NewReceiver(s.coder, s.hasher, room/4)
 	s.receiver.Feed = feed.NewWriter(cfg.Cluster, room/32)
 	s.way = rightofway.New(st.Used)
@@ -114,6 +118,7 @@ func (s *Stager) Register(mux *http.ServeMux) {
 	recode.WholeReceiver{Receiver: s.receiver, Spare: s.room, Way: s.way}.Register(mux)
 	DropCache.Handle(mux, func(_ context.Context, none struct{}) (struct{}, error) {
 		s.hasher.Drop()
+		s.coder.Latest.Drop()
 		return none, cmp.Or(s.shelf.Drop(), s.feed.Drop())
 	})
 }
@@ -148,6 +153,7 @@ func (s *Stager) Run(ctx context.Context) error {
 	s.work.Go(func() { s.watchShelf(ctx) })
 	s.work.Go(func() { s.feed.Run(ctx, s.Cluster) })
 	s.work.Go(func() { s.receiver.Run(ctx) })
+	s.work.Go(func() { s.coder.Latest.Run(ctx) })
 	s.work.Go(func() {
 		for ctx.Err() == nil {
 			if s.Cluster.Displaced() != nil {

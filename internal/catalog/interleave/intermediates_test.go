@@ -30,7 +30,7 @@ func (w *world) through(m storage.Member, intermediates string) storage.Member {
 func (w *world) carriersAt(site storage.Site) []storage.Carrier {
 	for _, carriers := range w.codedFrom {
 		if carriers[0].Hash == site.Pack && carriers[0].Chunks.Has(int(site.Place.First)) {
-			w.expect(!slices.ContainsFunc(carriers[1:], func(c storage.Carrier) bool { return c.Hash[0] == 'P' }), "a patch is three deep")
+			w.expect(w.view.Has(catalog.PatchesFormChains) || !slices.ContainsFunc(carriers[1:], func(c storage.Carrier) bool { return c.Hash[0] == 'P' }), "a patch is three deep")
 			return carriers
 		}
 	}
@@ -127,12 +127,48 @@ func TestWhatOvertakesASwapOnAnIntermediate(t *testing.T) {
 	}
 }
 
-func TestNoPatchIsThreeDeepOrLeansOnItself(t *testing.T) {
+func TestNoPatchLeansOnItself(t *testing.T) {
 	w, _, _ := withSecondLevel(t)
 	w.loseShards(hashOf('a'), 1) // so that a patch may replace any of them
-	for _, m := range []storage.Member{w.through(w.pushed('d', ""), "c"), w.through(w.pushed('b', ""), "b"), w.through(w.pushed('a', ""), "b")} {
+	for _, m := range []storage.Member{w.through(w.pushed('b', ""), "b"), w.through(w.pushed('a', ""), "b"), w.through(w.pushed('a', ""), "c")} {
 		out, err := w.recordPack(w.stagePack(m))
 		w.expect(err == nil && out.Refs[0].Gen == 0, "bundle %q gave %+v, %v", m.Ref.Hash[:1], out, err)
+	}
+}
+
+func TestAPatchIsThreeDeepOnlyOnceEveryNodeCanReadIt(t *testing.T) {
+	w := newWorld(t, newCatalog(t), catalog.PatchesFormChains-1)
+	defer w.batch.Close()
+	w.upload('a')
+	w.patch(w.pushed('b', "a"))
+	w.patch(w.through(w.pushed('c', ""), "b"))
+	out, err := w.recordPack(w.stagePack(w.through(w.pushed('d', ""), "c")))
+	w.expect(err == nil && out.Refs[0].Gen == 0, "it gave %+v, %v", out, err)
+	must(w, catalog.RaiseVersion{To: catalog.PatchesFormChains})
+	w.patch(w.through(w.pushed('d', ""), "c"))
+	w.expect(len(w.generation('d').Patch.Carriers) == 4, "the carriers are %+v", w.generation('d').Patch.Carriers)
+}
+
+func TestAPurgeOfAnyVersionOfAChainFreesItsPatch(t *testing.T) {
+	for _, purged := range "bcd" {
+		for _, isReplaced := range []bool{false, true} {
+			w, ofB, ofC := withSecondLevel(t)
+			packs := map[rune]bundle.Ref{'b': ofB, 'c': ofC}
+			for _, letter := range "de" {
+				packs[letter] = w.patch(w.through(w.pushed(letter, ""), string(letter-1)))
+				w.mend(packs[letter].Gen)
+				w.save(0, file(letter))
+			}
+			if isReplaced {
+				w.refused(w.swap(w.rewrite(compaction.WayBack(w.generation(purged).Ref), 30)), "")
+			}
+			w.purge(0, file(purged))
+			w.dailyPass()
+			w.dailyPass()
+			w.check()
+			// Only the purged bundle's own row may be left, until cleanup deletes it.
+			w.expect(!w.isPatched('e') && storage.BaseOf(w.view, packs[purged].Hash).Dependants <= 1, "the patch of %c is still leaned on", purged)
+		}
 	}
 }
 
@@ -153,9 +189,11 @@ func TestOnlyAPatchThatIsToStayIsOfferedAsAnIntermediate(t *testing.T) {
 		cost := float64(patchLen) / servedLen
 		w.expect(w.candidate('b') == storage.Candidate{Site: w.generation('b').Patch.Site(), Bases: 1, Cost: cost, MeanCost: cost}, "it is %+v", w.candidate('b'))
 		spoil(w)
-		for _, letter := range "abcd" {
+		for _, letter := range "abd" {
 			w.expect(w.candidate(letter) == storage.Candidate{}, "%s: bundle %c is offered", name, letter)
 		}
+		isSpoilt := name == "stranded" || name == "out of reach" // Bundle c needs no row of b.
+		w.expect((w.candidate('c') == storage.Candidate{}) == isSpoilt, "%s: bundle c is %+v", name, w.candidate('c'))
 	}
 }
 
@@ -244,7 +282,7 @@ func TestABackupKeepsThePackOfADeletedIntermediate(t *testing.T) {
 }
 
 // Bundles b and c lean on a from one pack, and each of their chunks is a file. One file after another is given up. On some
-// days meanwhile, d and e come to lean on b and c. A deep patch has traces of all that its intermediate's has.
+// days meanwhile, d and e come to lean on b and c, and f and g make a chain of one of those. A deep patch has traces of all that its intermediate's has.
 func TestAnIntermediatesChunksLeaveTheHostsWithinFourGracesAndFourPasses(t *testing.T) {
 	t.Parallel()
 	db, longest, deep := newCatalog(t), time.Duration(0), 0
@@ -256,11 +294,15 @@ func TestAnIntermediatesChunksLeaveTheHostsWithinFourGracesAndFourPasses(t *test
 		l := leaving{world: w, patches: []tracedPatch{{pack.Hash, 1, tracesOf['b']}, {pack.Hash, 3, tracesOf['c']}}}
 		l.saveChunksOf("abc")
 		days := map[rune]int{'d': rng.IntN(3) * rng.IntN(15), 'e': rng.IntN(30)}
+		on := map[rune]rune{'d': 'b', 'e': 'c', 'f': 'd' + rng.Int32N(2), 'g': 'f'}
+		days['f'] = days[on['f']] + rng.IntN(3)*rng.IntN(4)
+		days['g'] = days['f'] + rng.IntN(3)*rng.IntN(4)
 		longest = max(longest, l.giveUp(rng, fmt.Sprint("seed ", seed), func(today int) {
-			for _, letter := range "de" {
-				if on := letter - 2; today == days[letter] && w.candidate(on).Bases > 0 {
+			for _, letter := range "defg" {
+				if on := on[letter]; today == days[letter] && w.candidate(on).Bases > 0 {
 					pack := w.patch(w.through(w.pushed(letter, ""), string(on)))
-					l.patches = append(l.patches, tracedPatch{pack.Hash, 1, append([]file{file(letter)}, tracesOf[on]...)})
+					tracesOf[letter] = append([]file{file(letter)}, tracesOf[on]...)
+					l.patches = append(l.patches, tracedPatch{pack.Hash, 1, tracesOf[letter]})
 					w.save(0, file(letter))
 					deep++
 				}

@@ -1,6 +1,7 @@
 package storage
 
-// A patch may lean on a patched bundle whose own bases are all plain. That bundle is called an intermediate.
+// A patch may lean on a patched bundle, which is called an intermediate. That may have an intermediate itself, up to the depth
+// that package pack allows. Nothing here needs to know the depth, since each row lists the carriers of its whole chain.
 //
 // The new patch takes on all the carriers of the intermediate, its pack included, and its index says where in that pack the
 // intermediate's patch lies. So it has no need of the intermediate's row, which may be deleted or replaced as any other. Its
@@ -32,9 +33,13 @@ func (p *Patch) Site() Site { return Site{p.Pack().Hash, p.Place} }
 // who share the pack together.
 func (s Site) Chunks() bundle.ChunkSet { return bundle.Chunks(int(s.Place.First), int(s.Place.End)) }
 
+func (p *Patch) mayBeIntermediate(v *catalog.View) bool {
+	return p != nil && (!p.IsDeep() || v.Has(catalog.PatchesFormChains))
+}
+
 // noteReplaced remembers a bundle's patch, which may be nil, if others may have leaned on it. It forgets those that carry nothing now.
 func (s *BaseState) noteReplaced(v *catalog.View, p *Patch) {
-	if p != nil && !p.IsDeep() && s.Served > 0 {
+	if p.mayBeIntermediate(v) && s.Served > 0 {
 		s.Former = slices.DeleteFunc(append(slices.Clone(s.Former), p.Site()), func(at Site) bool { return BaseOf(v, at.Pack).Dependants == 0 })
 	}
 }
@@ -57,7 +62,7 @@ type Intermediate struct {
 
 // openPatch returns a bundle's patch if another may lean on it, and otherwise nil.
 func openPatch(v *catalog.View, hash xet.Hash) *Patch {
-	if p := PatchOf(v, hash); p != nil && !p.IsDeep() && !anyClosed(v, p.Carriers) {
+	if p := PatchOf(v, hash); p.mayBeIntermediate(v) && !anyClosed(v, p.Carriers) {
 		return p
 	}
 	return nil
@@ -139,7 +144,7 @@ type Candidate struct {
 func (l Lineage) Candidate(hash xet.Hash) Candidate {
 	b, p := l[hash].Bundle, l[hash].Generation.Patch
 	isClosed := func(c Carrier) bool { return l[c.Hash].Bundle.Base.Forsaken.closes(c.Chunks) }
-	if p == nil || p.IsDeep() || slices.ContainsFunc(p.Carriers, isClosed) || b.Retired || b.PartlyRetired || b.Standing() < ToRead {
+	if p == nil || slices.ContainsFunc(p.Carriers, isClosed) || b.Retired || b.PartlyRetired || b.Standing() < ToRead {
 		return Candidate{}
 	}
 	stored, served := float64(p.Len), float64(b.Ref.BodyLen)

@@ -23,6 +23,7 @@ type Index struct {
 	pack          xet.Hash
 	place         Place
 	storedLen     int
+	depth         int
 	blocks        []block
 	intermediates map[xet.Hash]*intermediate
 	sweepLen      int // see Sweeping
@@ -89,10 +90,7 @@ func appendSums(dst []byte, t bundle.Table) []byte {
 	return dst
 }
 
-// These say whether a base is a plain bundle or an intermediate.
-const plainBase, patchedBase = 0, 1
-
-func appendLayout(dst []byte, chunks []Chunk, blocks []Block, bases []Base, sites map[xet.Hash]Site, plan patch.Plan) []byte {
+func appendLayout(dst []byte, chunks []Chunk, blocks []Block, bases []Base, patched map[xet.Hash]*Index, plan patch.Plan) []byte {
 	dst = fields.Append(dst, indexVersion, len(chunks))
 	for _, c := range chunks {
 		dst = fields.Append(dst, c.Len)
@@ -105,11 +103,11 @@ func appendLayout(dst []byte, chunks []Chunk, blocks []Block, bases []Base, site
 	number := map[string]int{}
 	for i, b := range bases {
 		dst = append(dst, b.Hash[:]...)
-		if at, ok := sites[b.Hash]; ok {
-			dst = append(fields.Append(dst, patchedBase), at.Pack[:]...)
-			dst = fields.Append(dst, int(at.Place.First), int(at.Place.Index), int(at.Place.End))
+		if x := patched[b.Hash]; x != nil {
+			dst = append(fields.Append(dst, x.depth), x.pack[:]...)
+			dst = fields.Append(dst, int(x.place.First), int(x.place.Index), int(x.place.End))
 		} else {
-			dst = fields.Append(dst, plainBase)
+			dst = fields.Append(dst, 0)
 		}
 		dst = append(fields.Append(dst, len(b.Chunks)), b.Chunks...)
 		number[b.Hash.String()] = i
@@ -150,7 +148,7 @@ func openLayout(src Source, pack xet.Hash, at Place) (*Index, *fields.Reader, er
 	} else if raw[0] != indexVersion {
 		return nil, nil, fmt.Errorf("an index in pack %s has version %d, which this release cannot read", pack, raw[0])
 	}
-	x, r := &Index{pack: pack, place: at, storedLen: to - t.DecodedOffset(int(at.First))}, &fields.Reader{Rest: raw[1:]}
+	x, r := &Index{pack: pack, place: at, depth: 1, storedLen: to - t.DecodedOffset(int(at.First))}, &fields.Reader{Rest: raw[1:]}
 	x.readBlocks(r, t.DecodedOffset(int(at.First)), from)
 	x.readBases(r)
 	if r.Failed || !x.Plan.Valid() {
@@ -193,8 +191,8 @@ func (x *Index) readBases(r *fields.Reader) {
 	for i := range x.Bases {
 		b := &x.Bases[i]
 		copy(b.Hash[:], r.Take(len(b.Hash)))
-		if r.Number(patchedBase) == patchedBase {
-			x.readIntermediate(r, b.Hash)
+		if depth := r.Number(MaxDepth - 1); depth > 0 {
+			x.readIntermediate(r, b.Hash, depth)
 		}
 		b.Chunks, names[i] = slices.Clone(r.Take(r.Number(xet.MaxBundleChunks/8))), b.Hash.String()
 	}
@@ -209,7 +207,7 @@ func (x *Index) readBases(r *fields.Reader) {
 	}
 }
 
-func (x *Index) readIntermediate(r *fields.Reader, hash xet.Hash) {
+func (x *Index) readIntermediate(r *fields.Reader, hash xet.Hash, depth int) {
 	var at Site
 	copy(at.Pack[:], r.Take(len(at.Pack)))
 	for _, chunk := range []*uint16{&at.Place.First, &at.Place.Index, &at.Place.End} {
@@ -218,8 +216,8 @@ func (x *Index) readIntermediate(r *fields.Reader, hash xet.Hash) {
 	if x.intermediates == nil {
 		x.intermediates = map[xet.Hash]*intermediate{}
 	}
-	x.intermediates[hash] = &intermediate{site: at}
-	if len(x.intermediates) > MaxIntermediates {
+	x.intermediates[hash], x.depth = &intermediate{site: at, depth: depth}, max(x.depth, depth+1)
+	if len(x.intermediates) > MaxIntermediates || x.depth > 2 && len(x.intermediates) > 1 {
 		r.Fail()
 	}
 }

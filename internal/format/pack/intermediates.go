@@ -1,11 +1,14 @@
 package pack
 
-// A patch may lean on a patched bundle whose own bases are plain, which is called an intermediate. The index then says
-// where the intermediate's patch lies, so the bundle can be rebuilt from ordinary bundles alone, whatever becomes of the
-// intermediate itself.
+// A patch may lean on a patched bundle, which is called an intermediate. The index then says where the intermediate's patch
+// lies, so the bundle can be rebuilt from ordinary bundles alone, whatever becomes of the intermediate itself.
+//
+// A patch's depth is one more than that of its deepest base, and a plain bundle has none. An intermediate that is deeper than one
+// must be its patch's only one. So a deep patch is the end of a chain, and a reader opens few indexes.
 
 import (
-	"maps"
+	"cmp"
+	"slices"
 	"sync/atomic"
 
 	"granary/internal/format/bundle"
@@ -13,10 +16,12 @@ import (
 	"granary/internal/format/xet"
 )
 
-// MaxIntermediates is the most of a bundle's bases that may be patched.
-const MaxIntermediates = 8
-
-var errTooDeep = corrupt("an intermediate leans on another")
+const (
+	// MaxIntermediates is the most of a bundle's bases that may be patched.
+	MaxIntermediates = 8
+	// MaxDepth is the most patches that are applied in turn to rebuild a bundle.
+	MaxDepth = 8
+)
 
 // Site says where a patch lies.
 type Site struct {
@@ -27,7 +32,22 @@ type Site struct {
 // intermediate is a patched base. Its index is read only when its bytes are wanted, since many callers want only a table.
 type intermediate struct {
 	site  Site
+	depth int
+	plain []xet.Hash // see WithPlain
 	index atomic.Pointer[Index]
+}
+
+// Depth is how many patches are applied in turn to rebuild the bundle.
+func (x *Index) Depth() int { return x.depth }
+
+// Intermediates opens those of the bundle's bases that are patched. After an error, the ones that it could not open are nil.
+func (x *Index) Intermediates(src Source) (opened map[xet.Hash]*Index, failure error) {
+	opened = map[xet.Hash]*Index{}
+	for hash := range x.intermediates {
+		inner, err := x.Over(src).Index(hash)
+		opened[hash], failure = inner, cmp.Or(failure, err)
+	}
+	return opened, failure
 }
 
 // Site says where the bundle's own patch lies.
@@ -41,27 +61,33 @@ func (x *Index) SiteOf(base xet.Hash) (Site, bool) {
 	return Site{}, false
 }
 
-// WithPlain returns an Index that reads some of the intermediates as it does plain bases, and so needs none of their carriers.
+// WithPlain returns an Index that reads some intermediates, at any depth, as it does plain bases, and so needs none of their carriers.
 func (x *Index) WithPlain(hashes []xet.Hash) *Index {
 	plain := *x
-	plain.intermediates = maps.Clone(x.intermediates)
-	for _, hash := range hashes {
-		delete(plain.intermediates, hash)
+	plain.intermediates = map[xet.Hash]*intermediate{}
+	for hash, i := range x.intermediates {
+		if slices.Contains(hashes, hash) {
+			continue
+		}
+		plain.intermediates[hash] = &intermediate{site: i.site, depth: i.depth, plain: slices.Concat(i.plain, hashes)}
+		if opened := i.index.Load(); opened != nil {
+			plain.intermediates[hash].index.Store(opened.WithPlain(hashes))
+		}
 	}
 	return &plain
 }
 
-// sitesOf says where the patches lie of those bases that src has patched.
-func sitesOf(src Source, bases []Base) (map[xet.Hash]Site, error) {
-	sites := map[xet.Hash]Site{}
+// patchedAmong returns the indexes of those bases that src has patched.
+func patchedAmong(src Source, bases []Base) (map[xet.Hash]*Index, error) {
+	patched := map[xet.Hash]*Index{}
 	for _, b := range bases {
 		if x, err := src.Index(b.Hash); err != nil {
 			return nil, err
 		} else if x != nil {
-			sites[b.Hash] = x.Site()
+			patched[b.Hash] = x
 		}
 	}
-	return sites, nil
+	return patched, nil
 }
 
 // Over returns a Source that has the bundle's bases as they were when it was coded. It reads only plain bundles from src.
@@ -82,8 +108,10 @@ func (o over) Index(hash xet.Hash) (*Index, error) {
 	x, err := open(o.Source, i.site.Pack, i.site.Place)
 	if err != nil {
 		return nil, err
-	} else if len(x.intermediates) > 0 {
-		return nil, errTooDeep
+	} else if x.depth != i.depth {
+		return nil, corrupt("the patch of bundle %s has another depth than its dependant says", hash)
+	} else if i.plain != nil {
+		x = x.WithPlain(i.plain)
 	}
 	i.index.Store(x)
 	return x, nil
@@ -100,19 +128,19 @@ func tableOf(src Source, hash xet.Hash) (bundle.Table, error) {
 	return src.Table(hash)
 }
 
-// addPlain adds to needs the chunks of plain bundles that it takes to read the segments' bases.
-func addPlain(needs []Base, src Source, segments []patch.Segment) ([]Base, error) {
+// addPlain adds to needs the chunks of plain bundles that it takes to read those of the segments' bases that are not known.
+func addPlain(needs []Base, src Source, segments []patch.Segment, known Known) ([]Base, error) {
 	bases, err := addBases(nil, src, segments)
 	if err != nil {
 		return nil, err
 	}
-	for _, b := range bases {
+	for _, b := range slices.DeleteFunc(bases, func(b Base) bool { return known.has(b.Hash) }) {
 		x, err := src.Index(b.Hash)
 		for from, to := range b.Chunks.Runs() {
 			if x == nil {
 				needs = addChunks(needs, b.Hash, from, to)
 			} else if err == nil {
-				needs, err = x.addNeeds(needs, src, from, to)
+				needs, err = x.addNeeds(needs, src, from, to, known)
 			}
 		}
 		if err != nil {
@@ -131,10 +159,8 @@ func (x *Index) shareIntermediates(src Source) error {
 		case err != nil:
 			return err
 		case opened == nil && named == nil:
-		case opened == nil || named == nil || named.site != opened.Site():
+		case opened == nil || named == nil || named.site != opened.Site() || named.depth != opened.depth:
 			return corrupt("the packed layout has another patch for bundle %s than was checked", b.Hash)
-		case len(opened.intermediates) > 0:
-			return errTooDeep
 		default:
 			named.index.Store(opened)
 		}

@@ -141,17 +141,6 @@ func TestAnIntermediateThatIsRebuiltWrongGivesNoMember(t *testing.T) {
 	}
 }
 
-func TestNoPatchLeansOnADeepOne(t *testing.T) {
-	d := newDeepVersion(1 << 20)
-	p, m := d.code()
-	deep := map[xet.Hash]*Index{d.hash: must.Get(Open(d.carriers, m.Ref(1), p.Hash, p.Places[0]))}
-	other, _ := weights(1 << 19)
-	_, err := Code(leaningOn{d.carriers, deep}, d.carriers.store(other).Bundle, patch.Plan{{Len: len(other), Base: d.hash.String()}})
-	if !errors.Is(err, bundle.ErrCorrupt) {
-		t.Errorf("got %v", err)
-	}
-}
-
 // Packs are stored, so those in testdata must be read for ever. Never change them, nor the bytes of newDeepVersion.
 func TestAStoredDeepPatchIsStillRead(t *testing.T) {
 	var stored struct {

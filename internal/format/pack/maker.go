@@ -7,6 +7,7 @@ import (
 	"cmp"
 	"errors"
 	"slices"
+	"sync"
 	"sync/atomic"
 
 	"granary/internal/format/patch"
@@ -34,6 +35,10 @@ type Maker struct {
 	// Checked, if it is set, is shown each block's decoded bytes once they have matched their hashes, and where they lie in the
 	// bundle. Spans call it side by side.
 	Checked func(at int, data []byte)
+	// Known stands in for the bundles that it has, wherever they serve as a base.
+	Known Known
+	// Into, if it is set, is asked when the first span begins. It may return memory for all the bundle's decoded bytes, which are left there.
+	Into func() []byte
 }
 
 // Code makes the patch of a bundle that src has. It uses one core.
@@ -89,12 +94,12 @@ func (m Maker) Adopt(hash xet.Hash, sent Sent, previous map[xet.Hash]*Index, pla
 }
 
 // NeedsToAdopt lists the chunks of plain bundles that Adopt reads. It reads only tables and indexes.
-func NeedsToAdopt(src Source, sent patch.Plan, previous map[xet.Hash]*Index, plan patch.Plan) ([]Base, error) {
-	needs, err := addPlain(nil, src, plan)
+func (m Maker) NeedsToAdopt(sent patch.Plan, previous map[xet.Hash]*Index, plan patch.Plan) ([]Base, error) {
+	needs, err := addPlain(nil, m.Source, plan, m.Known)
 	if err != nil {
 		return nil, err
 	}
-	return addPlain(needs, withPrevious{src, previous}, sent)
+	return addPlain(needs, withPrevious{m.Source, previous}, sent, m.Known)
 }
 
 // withPrevious is a Source that also rebuilds the patched bundles of the previous version.
@@ -119,6 +124,8 @@ type making struct {
 
 	plan     patch.Plan
 	leanedOn map[string]bool // its bases
+	depth    int             // of the deepest bundle that is rebuilt
+	decoded  func() []byte   // calls Into once
 	proof    proof
 	codedLen atomic.Int64
 }
@@ -143,6 +150,13 @@ func (j *making) run(plan patch.Plan) (*Member, error) {
 	for _, s := range j.plan {
 		j.leanedOn[s.Base] = true
 	}
+	if err := j.findDepth(); err != nil {
+		return nil, err
+	}
+	j.decoded = func() []byte { return nil }
+	if j.Into != nil {
+		j.decoded = sync.OnceValue(j.Into)
+	}
 	j.proof = proof{newEntries(j.chunks), asIndexed(j.plan), make([]provenBlock, len(j.blocks))}
 	if j.Spread == nil {
 		err = j.makeSpan(j.Source, slices.Concat(spans...))
@@ -153,6 +167,17 @@ func (j *making) run(plan patch.Plan) (*Member, error) {
 		return nil, err
 	}
 	return newMember(j.Source, j.hash, j.chunks, j.plan, j.blocks, &j.proof)
+}
+
+func (j *making) findDepth() error {
+	deep, err := deepBaseOf(j.Source, j.plan)
+	if j.depth = 2; deep != nil {
+		j.depth = deep.depth
+	}
+	for _, x := range j.previous {
+		j.depth = max(j.depth, x.depth)
+	}
+	return err
 }
 
 // cut places the blocks and puts them into spans. It also returns the length of the longest block.
@@ -202,7 +227,7 @@ func (j *making) spanMemory(longest int) int64 {
 	for _, x := range j.previous {
 		longest = max(longest, x.longestBlock())
 	}
-	return int64(patch.WorkMemory(longest) + (mostSlabs+2)*max(longest, patch.BlockLen))
+	return int64(patch.WorkMemory(longest) + (mostSlabs(j.depth)+2)*max(longest, patch.BlockLen))
 }
 
 // encode codes w.data.
@@ -217,7 +242,7 @@ func (w *workbench) encode(request patch.Request) (_ []byte, err error) {
 func (j *making) makeSpan(src Source, span []extent) (err error) {
 	w := workbenches.Get()
 	defer workbenches.Put(w)
-	w.window = window{reader: newReader(src), leanedOn: j.leanedOn}
+	w.window = window{reader: newReader(src), leanedOn: j.leanedOn, known: j.Known, depth: j.depth}
 	defer func() {
 		w.reader.close()
 		w.window = window{}
@@ -247,6 +272,9 @@ func (j *making) makeSpan(src Source, span []extent) (err error) {
 // check decodes a block against its base, and compares its chunks with their hashes.
 func (j *making) check(w *workbench, b extent, coded []byte) (err error) {
 	data := w.base // and not w.data, which has the right bytes already
+	if all := j.decoded(); all != nil {
+		data = all[b.from:b.to:b.to]
+	}
 	err = w.with(b.of(j.proof.plan), data, purpose{w.reader.src.Index, true}, func(base patch.Pieces) error {
 		if err := base.Decode(data, coded); err != nil {
 			return corrupt("chunks %d to %d: %v", b.first, b.end, err)

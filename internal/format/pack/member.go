@@ -67,6 +67,9 @@ func (m *Member) Bases() []Base { return m.index.Bases }
 // SiteOf is Index.SiteOf.
 func (m *Member) SiteOf(base xet.Hash) (Site, bool) { return m.index.SiteOf(base) }
 
+// Index describes the member, except for where it will lie.
+func (m *Member) Index() *Index { return m.index }
+
 // Len is how many bytes the member adds to a stored pack.
 func (m *Member) Len() int { return len(m.packed.Body) + len(m.packed.Table) - bundle.TableLen(0) }
 
@@ -120,7 +123,7 @@ func newMember(src Source, hash xet.Hash, chunks []Chunk, plan patch.Plan, block
 	if err != nil {
 		return nil, err
 	}
-	sites, err := sitesOf(src, bases)
+	patched, err := patchedAmong(src, bases)
 	if err != nil {
 		return nil, err
 	}
@@ -128,7 +131,7 @@ func newMember(src Source, hash xet.Hash, chunks []Chunk, plan patch.Plan, block
 	for i, b := range blocks {
 		coded[i] = b.Coded
 	}
-	m, all, layout := &Member{}, slices.Concat(coded...), appendLayout(nil, chunks, blocks, bases, sites, plan)
+	m, all, layout := &Member{}, slices.Concat(coded...), appendLayout(nil, chunks, blocks, bases, patched, plan)
 	size := len(all) + len(layout) + bundle.TableLen(len(chunks))
 	m.packed.Body = make([]byte, 0, size+(size/packChunkLen+3)*xet.FrameHeaderLen)
 	m.packed.write(all)

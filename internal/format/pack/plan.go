@@ -64,7 +64,7 @@ func PlanOf(hash xet.Hash, segments []patch.Segment) (plan patch.Plan) {
 }
 
 // NeedsOf lists the chunks of plain bundles that it takes to read what a bundle's plan leans on. It reads only tables.
-func NeedsOf(src Source, plan patch.Plan) ([]Base, error) { return addPlain(nil, src, plan) }
+func NeedsOf(src Source, plan patch.Plan) ([]Base, error) { return addPlain(nil, src, plan, nil) }
 
 // Worth reports whether a sample of a bundle shows that its patch is worth having. It reads about 16 chunks of the
 // bundle, and as many of its bases.

@@ -31,10 +31,10 @@ func (x *Index) Widen(from, to int) (first, end int) {
 
 // Needs lists the chunks of plain bundles that Rebuild reads for the chunks [from, to). It reads only tables and indexes.
 func (x *Index) Needs(src Source, from, to int) ([]Base, error) {
-	return x.addNeeds(nil, src, from, to)
+	return x.addNeeds(nil, src, from, to, nil)
 }
 
-func (x *Index) addNeeds(needs []Base, src Source, from, to int) ([]Base, error) {
+func (x *Index) addNeeds(needs []Base, src Source, from, to int, known Known) ([]Base, error) {
 	blocks := x.covering(from, to)
 	if len(blocks) == 0 {
 		return needs, nil
@@ -49,7 +49,7 @@ func (x *Index) addNeeds(needs []Base, src Source, from, to int) ([]Base, error)
 	if err != nil {
 		return nil, err
 	}
-	return addPlain(needs, src, x.request(all))
+	return addPlain(needs, src, x.request(all), known)
 }
 
 // request is what the blocks are compared with, end to end.

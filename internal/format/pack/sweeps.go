@@ -112,8 +112,13 @@ func IsDear(src Source, plan patch.Plan) (bool, error) {
 	}
 	size := min(plan[len(plan)-1].End(), xet.MaxBundleDecoded)
 	allowed := mostWork*int(size) + freeWork
+	if deep, err := deepBaseOf(src, plan); err != nil {
+		return false, err
+	} else if deep != nil {
+		return deep.isDearToExtend(src, plan, allowed+deep.depth*freeWork)
+	}
 	for at := int64(0); at < size && allowed >= 0; at += LeastSweepLen {
-		work, err := workOfSweep(src, plan.Within(at, at+LeastSweepLen))
+		work, err := workOfSweep(src, plan.Within(at, at+LeastSweepLen), LeastSweepLen)
 		if err != nil {
 			return false, err
 		}
@@ -122,8 +127,37 @@ func IsDear(src Source, plan patch.Plan) (bool, error) {
 	return allowed < 0, nil
 }
 
+// deepBaseOf returns a base of the plan that has an intermediate itself, or nil.
+func deepBaseOf(src Source, plan patch.Plan) (*Index, error) {
+	for _, name := range patch.Request(plan).Bases() {
+		hash, err := xet.ParseHash(name)
+		if err != nil {
+			return nil, err
+		} else if x, err := src.Index(hash); err != nil || x != nil && x.depth > 1 {
+			return x, err
+		}
+	}
+	return nil, nil
+}
+
+// isDearToExtend is IsDear for a plan that would add a patch to the chain which ends in x. No reader has the memory for sweeps
+// at so many levels. So the plan must follow x alone and in order, and nothing below may be scattered.
+func (x *Index) isDearToExtend(src Source, plan patch.Plan, allowed int) (bool, error) {
+	leaning := asIndexed(plan)
+	for i, s := range leaning[1:] {
+		if last := leaning[i]; s.Base != last.Base || s.BaseOffset < last.BaseOffset+int64(last.Len) {
+			return true, nil
+		}
+	}
+	if sweeping, err := x.Sweeping(src, 0, x.Table.Chunks(), LeastSweepLen); err != nil || sweeping != x || x.depth == MaxDepth {
+		return true, err
+	}
+	work, err := workOfSweep(src, patch.Request(leaning), xet.MaxBundleDecoded)
+	return work > allowed, err
+}
+
 // workOfSweep is how many bytes of plain bases reader.fillBase decodes for a request. An intermediate's blocks count for at least their length.
-func workOfSweep(src Source, request patch.Request) (work int, _ error) {
+func workOfSweep(src Source, request patch.Request, sweepLen int) (work int, _ error) {
 	bases, err := addBases(nil, src, request)
 	if err != nil {
 		return 0, err
@@ -142,9 +176,9 @@ func workOfSweep(src Source, request patch.Request) (work int, _ error) {
 			}
 			continue
 		}
-		for _, sweep := range x.sweeps(x.blocksWith(b.Chunks), LeastSweepLen) {
+		for _, sweep := range x.sweeps(x.blocksWith(b.Chunks), sweepLen) {
 			inner := x.request(sweep...)
-			n, err := workOfSweep(x.Over(src), inner)
+			n, err := workOfSweep(x.Over(src), inner, sweepLen)
 			if err != nil {
 				return 0, err
 			}

@@ -18,18 +18,19 @@ import (
 	"granary/internal/must"
 )
 
-const (
-	// mostLent is how many slabs one view reads in place. A block usually overlaps two of the version before.
-	mostLent  = 2
-	mostSlabs = 8
-	// mostFilling slabs are filled at once: of the previous version, of its intermediate, and of their plain base.
-	mostFilling = 3
-)
+// mostLent is how many slabs one view reads in place. A block usually overlaps two of the version before.
+const mostLent = 2
+
+// mostFilling slabs are filled at once: one for each level of patches, and one of their plain base.
+func mostFilling(depth int) int { return depth + 1 }
+func mostSlabs(depth int) int   { return (mostLent+1)*mostFilling(depth) - 1 }
 
 type window struct {
 	reader   *reader
 	leanedOn map[string]bool // the bases of the new patch
-	slabs    []*slab         // the least recently used first
+	known    Known
+	depth    int     // of the deepest bundle that it rebuilds
+	slabs    []*slab // the least recently used first
 }
 
 // slab is whole chunks of a bundle: one block if that is patched, and otherwise about as much as was asked for.
@@ -40,6 +41,7 @@ type slab struct {
 	bytes      []byte
 	release    func()
 	isLeanedOn bool
+	isKnown    bool // bytes is a part of a Decoded
 	users      int
 	isSpent    bool // if bytes are read in order, no later view wants it
 }
@@ -93,7 +95,7 @@ func (w *window) extend(v *view, segment patch.Segment, room []byte, p purpose) 
 	isLeanedOn := w.leanedOn[segment.Base]
 	if err != nil {
 		return err
-	} else if x == nil && !isLeanedOn { // It has only this use.
+	} else if x == nil && !isLeanedOn && !w.known.has(wanted.Bundle) { // It has only this use.
 		v.Pieces = append(v.Pieces, room)
 		return w.reader.fillFromPlain(&w.reader.baseEdge, &wants{wanted.Bundle, []want{{wanted.From, room}}})
 	}
@@ -104,7 +106,7 @@ func (w *window) extend(v *view, segment patch.Segment, room []byte, p purpose) 
 		}
 		piece := s.bytes[wanted.From-s.From : min(wanted.To, s.To)-s.From]
 		s.isLeanedOn, s.isSpent = isLeanedOn, wanted.To >= s.To && (p.isCheck || !isLeanedOn)
-		if !slices.Contains(v.slabs, s) && len(v.slabs) < mostLent && w.inUse() < mostSlabs-mostFilling {
+		if !slices.Contains(v.slabs, s) && len(v.slabs) < mostLent && w.inUse() < mostSlabs(w.depth)-mostFilling(w.depth) {
 			v.slabs, s.users = append(v.slabs, s), s.users+1
 		} else if !slices.Contains(v.slabs, s) {
 			piece = room[:copy(room, piece)]
@@ -128,7 +130,9 @@ func (w *window) slabFor(x *Index, wanted Stretch) (s *slab, err error) {
 		w.slabs = append(slices.Delete(w.slabs, i, i+1), s)
 		return s, nil
 	}
-	if x == nil {
+	if w.known.has(wanted.Bundle) {
+		return w.borrow(wanted)
+	} else if x == nil {
 		return w.read(wanted)
 	}
 	b, err := x.blockAt(wanted)
@@ -142,6 +146,20 @@ func (w *window) slabFor(x *Index, wanted Stretch) (s *slab, err error) {
 	return s, w.with(x.request(b), s.bytes, purpose{index: x.Over(w.reader.src).Index}, func(base patch.Pieces) error {
 		return x.decodeOn(w.reader, base, s.bytes, b)
 	})
+}
+
+// borrow makes a slab of a known bundle, where its bytes lie.
+func (w *window) borrow(wanted Stretch) (*slab, error) {
+	d := w.known[wanted.Bundle]
+	t, first, end, err := locate(Memory{wanted.Bundle: {Table: d.Table}}, wanted)
+	if err != nil {
+		return nil, err
+	}
+	s, err := w.place(wanted.Bundle, t, first, end)
+	if err == nil {
+		s.bytes, s.release, s.isKnown = d.Bytes[s.From:s.To], func() {}, true
+	}
+	return s, err
 }
 
 // read makes a slab of a plain bundle.
@@ -171,13 +189,21 @@ func (s *slab) chunk(i int) []byte {
 
 // add makes a slab that has yet to be filled.
 func (w *window) add(hash xet.Hash, t bundle.Table, first, end int) (*slab, error) {
-	if len(w.slabs) == mostSlabs {
+	s, err := w.place(hash, t, first, end)
+	if err == nil {
+		s.bytes, s.release = blockBuffer(s.To - s.From)
+	}
+	return s, err
+}
+
+// place makes a slab that has no memory yet.
+func (w *window) place(hash xet.Hash, t bundle.Table, first, end int) (*slab, error) {
+	if len(w.slabs) == mostSlabs(w.depth) {
 		if err := w.drop(slices.IndexFunc(w.slabs, func(s *slab) bool { return s.users == 0 })); err != nil {
 			return nil, err
 		}
 	}
 	s := &slab{Stretch: Stretch{hash, t.DecodedOffset(first), t.DecodedOffset(end)}, table: t, first: first, end: end}
-	s.bytes, s.release = blockBuffer(s.To - s.From)
 	w.slabs = append(w.slabs, s)
 	return s, nil
 }
@@ -194,8 +220,8 @@ func (w *window) drop(i int) error {
 	s := w.slabs[i]
 	w.slabs = slices.Delete(w.slabs, i, i+1)
 	defer s.release()
-	for i := s.first; i < s.end && s.isLeanedOn; i++ {
-		if !s.isRight(i) {
+	for i := s.first; i < s.end && (s.isLeanedOn || s.isKnown); i++ {
+		if s.isKnown && !w.known[s.Bundle].isRight(i) || !s.isKnown && !s.isRight(i) {
 			return corrupt("chunk %d of bundle %s does not have its hash", i, s.Bundle)
 		}
 	}

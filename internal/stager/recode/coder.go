@@ -22,6 +22,7 @@ import (
 	"granary/internal/format/xet"
 	"granary/internal/must"
 	"granary/internal/stager/kept"
+	"granary/internal/stager/latest"
 	"granary/internal/upload"
 )
 
@@ -45,6 +46,9 @@ var (
 
 // Coder stores bundles as patches, by plans that compare them with the previous version. It is safe for concurrent use.
 type Coder struct {
+	// Latest, if it is set before the Coder is used, keeps the bytes of pushed bundles for their next versions.
+	Latest *latest.Store
+
 	cluster *remote.Client
 	bundles *bundleread.Reader
 	packer  *packer
@@ -64,8 +68,8 @@ func NewCoder(c *remote.Client, bundles *bundleread.Reader) *Coder {
 			return storage.GetLineage{Hashes: some}
 		})
 	}
-	return &Coder{c, bundles, newPacker(c, bundles.Shelf), semaphore.NewWeighted(int64(max(runtime.GOMAXPROCS(0)/2, 1))),
-		&lineages{read: read}, must.Get(lru.New[xet.Hash, []xet.Hash](mostRemembered))}
+	return &Coder{cluster: c, bundles: bundles, packer: newPacker(c, bundles.Shelf), cores: semaphore.NewWeighted(int64(max(runtime.GOMAXPROCS(0)/2, 1))),
+		lineages: &lineages{read: read}, intermediates: must.Get(lru.New[xet.Hash, []xet.Hash](mostRemembered))}
 }
 
 // Run codes the bundles one after another, and records their patches in as few packs as it can. A bundle whose patch fails
@@ -136,7 +140,7 @@ func (c *Coder) code(ctx context.Context, b leaderapi.BundlePlan, isWorth sampli
 	}
 	src := c.bundles.Source(ctx, own...)
 	defer src.Close()
-	leaning, err := c.lean(ctx, src, b.Plan, c.announce(b.Plan))
+	leaning, err := c.lean(ctx, src, b.Plan, c.announce(b.Plan), false)
 	if err != nil {
 		return none, err
 	} else if !leaning.isAllowedBy(b) {
@@ -169,7 +173,7 @@ func (c *Coder) code(ctx context.Context, b leaderapi.BundlePlan, isWorth sampli
 	case leaning.NeedsNewBase(member):
 		return none, errNewBase
 	}
-	c.remember(member)
+	c.remember(src, member)
 	return Patch{Member: member, Replaces: own[0].Gen, Foreign: b.Foreign}, nil
 }
 

@@ -38,27 +38,33 @@ func (c *Coder) announce(plan patch.Plan) *question {
 	return c.lineages.announce(hashes)
 }
 
-// remember notes the intermediates of a new patch, for announce.
-func (c *Coder) remember(m *pack.Member) {
-	var intermediates []xet.Hash
-	for _, b := range m.Bases() {
-		if _, ok := m.SiteOf(b.Hash); ok {
-			intermediates = append(intermediates, b.Hash)
+// remember notes the intermediates of a new patch on which the next group may lean, for announce.
+func (c *Coder) remember(src pack.Source, m *pack.Member) {
+	var first []xet.Hash
+	_ = descend(src, m.Index(), 0, func(hash xet.Hash, l level) { // the patch was made from them, so they are open
+		if l.index.Depth() == 1 {
+			first = append(first, hash)
 		}
-	}
-	c.intermediates.Add(m.Ref(0).Hash, intermediates)
+	})
+	c.intermediates.Add(m.Ref(0).Hash, first)
 }
 
 // lean turns a plan that compares a bundle with the previous version into one that a patch may have. Where that version is
 // patched, the new plan names an intermediate or else the plain bases. It leaves out the bases that can carry no more patches.
+// With mayChain it may also name the previous version itself, however deep that is.
 // The patch must be coded from src, which learns of the intermediates. lean fails with errNewBase if any patch would be dear to read.
-func (c *Coder) lean(ctx context.Context, src *bundleread.Source, plan patch.Plan, announced *question) (l Leaning, _ error) {
+func (c *Coder) lean(ctx context.Context, src *bundleread.Source, plan patch.Plan, announced *question, mayChain bool) (l Leaning, _ error) {
 	l.matched = bytesWithBase(plan)
 	lineage, err := announced.answer(ctx)
 	if err != nil {
 		return l, err
 	} else if err := l.openPrevious(ctx, src, plan, lineage); err != nil {
 		return l, err
+	}
+	if mayChain {
+		if isChained, err := l.chain(src, plan, lineage); isChained || err != nil {
+			return l, err
+		}
 	}
 	err = l.choosePlan(src, plan, func(hashes []xet.Hash) (found []storage.Candidate, err error) {
 		if slices.ContainsFunc(hashes, func(hash xet.Hash) bool { return lineage[hash].Hash != hash }) {
@@ -78,18 +84,35 @@ type leaningSource interface {
 	LeanOn(intermediates map[xet.Hash]*pack.Index)
 }
 
+// chain gives l the plan as it is, if that extends the chain which ends in the previous version.
+func (l *Leaning) chain(src leaningSource, onPrevious patch.Plan, lineage storage.Lineage) (bool, error) {
+	for hash, x := range l.previous {
+		if len(l.previous) > 1 || !extendsChain(src, hash, x, lineage.Candidate(hash)) {
+			return false, nil
+		}
+		isDear, err := l.try(src, onPrevious, l.previous)
+		return !isDear, err
+	}
+	return false, nil
+}
+
+// try gives l a plan, and reports whether that would be dear to read.
+func (l *Leaning) try(src leaningSource, plan patch.Plan, intermediates map[xet.Hash]*pack.Index) (isDear bool, _ error) {
+	src.LeanOn(intermediates)
+	l.intermediates = intermediates
+	if err := l.leaveOutClosed(src, plan); err != nil {
+		return false, err
+	}
+	return pack.IsDear(src, l.Plan)
+}
+
 // choosePlan gives l the plan of chooseLevel, or the one on plain bases alone if only that is cheap to read.
 func (l *Leaning) choosePlan(src leaningSource, onPrevious patch.Plan, ask candidates) error {
 	for _, ask := range []candidates{ask, noCandidates} {
 		plan, intermediates, err := chooseLevel(src, onPrevious, l.previous, ask)
 		if err != nil {
 			return err
-		}
-		src.LeanOn(intermediates)
-		l.intermediates = intermediates
-		if err := l.leaveOutClosed(src, plan); err != nil {
-			return err
-		} else if isDear, err := pack.IsDear(src, l.Plan); !isDear {
+		} else if isDear, err := l.try(src, plan, intermediates); !isDear {
 			return err
 		}
 	}
@@ -163,11 +186,11 @@ func (l Leaning) costOfDrift(src pack.Source) (most float64) {
 			continue
 		}
 		most = max(most, x.Cost())
-		for _, base := range x.Bases {
-			if inner, _ := x.Over(src).Index(base.Hash); inner != nil && l.intermediates[base.Hash] == nil {
-				most = max(most, x.Cost()+inner.Cost())
+		_ = descend(src, x, 0, func(hash xet.Hash, inner level) { // lean has opened them
+			if l.intermediates[hash] == nil {
+				most = max(most, inner.lastCost+inner.index.Cost())
 			}
-		}
+		})
 	}
 	return most
 }

@@ -1,11 +1,16 @@
 package recode
 
-// This file decides whether a version leans on a patched one, or on the plain bases. journal/second-level.md has the figures.
+// This file decides whether a version leans on a patched one, or on the plain bases. journal/second-level.md and journal/chains.md have the figures.
 //
-// A run's versions form groups. The first of each leans on the plain bases, and is the intermediate on which the others lean.
+// A pushed version is stored as it came, on the previous one, so a run's versions form chains. A chain ends after a few steps, since a
+// reader applies all of its patches. The next version is coded again, and so is every one that was not pushed as a patch.
+//
+// Those versions form groups. The first of each leans on the plain bases, and is the intermediate on which the others lean.
 // Their patches grow as training moves on. Once one has cost more than the group's mean version, the next begins a new group.
 
 import (
+	"slices"
+
 	"granary/internal/catalog/storage"
 	"granary/internal/control/leaderapi"
 	"granary/internal/format/pack"
@@ -21,11 +26,41 @@ const (
 	mostBasesOfIntermediate = (storage.MaxBases-pack.MaxBases)/storage.MaxIntermediates - 1
 )
 
-// firstLevel is a patch that leans only on plain bundles.
-type firstLevel struct {
+// A chain's depth when it ends is equally likely to be any of these. So each step codes a part of its bundles again, and none all.
+const shortestChain, longestChain = 3, 6
+
+// level is a patched bundle that the previous version is or leans on.
+type level struct {
 	index *pack.Index
-	// lastCost is what the previous version's patch on it has cost, or zero if it is of the previous version itself.
+	// lastCost is what the patches from it to the previous version have cost together.
 	lastCost float64
+}
+
+// descend visits the intermediates of x at every depth, given what the patches above x have cost.
+func descend(src pack.Source, x *pack.Index, above float64, visit func(xet.Hash, level)) error {
+	intermediates, err := x.Intermediates(src)
+	for hash, inner := range intermediates {
+		if err == nil {
+			visit(hash, level{inner, above + x.Cost()})
+			err = descend(src, inner, above+x.Cost(), visit)
+		}
+	}
+	return err
+}
+
+// extendsChain reports whether a version is to lean on a previous one that has an intermediate itself.
+func extendsChain(src pack.Source, hash xet.Hash, previous *pack.Index, c storage.Candidate) bool {
+	depth, aboveFirst := previous.Depth(), 0.0
+	if depth == 1 || endsChain(hash, depth) || c.Site != storedSite(previous.Site()) || c.Bases > mostBasesOfIntermediate {
+		return false
+	}
+	err := descend(src, previous, 0, func(_ xet.Hash, l level) { aboveFirst = max(aboveFirst, l.lastCost) })
+	return err == nil && aboveFirst <= cheapIntermediate
+}
+
+// endsChain draws by the bundle's hash, so that every stager decides alike.
+func endsChain(hash xet.Hash, depth int) bool {
+	return depth >= longestChain || depth >= shortestChain && int(hash[0])%(longestChain-depth+1) == 0
 }
 
 // candidates is storage.Lineage.Candidate, for each hash in order.
@@ -70,23 +105,30 @@ func isWorthLeaningOn(c storage.Candidate, lastCost float64) bool {
 	return isFair && lastCost < c.MeanCost && c.Bases <= mostBasesOfIntermediate
 }
 
-// toFirstLevel replaces each patch of the second level that a plan names with what it leans on. It also returns the
-// patched bundles that the plan may then name.
-func toFirstLevel(src pack.Source, plan patch.Plan, previous map[xet.Hash]*pack.Index) (patch.Plan, map[xet.Hash]firstLevel, error) {
-	first, deep := map[xet.Hash]firstLevel{}, map[string]patch.Plan{}
-	for hash, x := range previous {
-		for _, base := range x.Bases {
-			if inner, err := x.Over(src).Index(base.Hash); err != nil {
-				return nil, nil, err
-			} else if inner != nil {
-				first[base.Hash], deep[hash.String()] = firstLevel{inner, max(x.Cost(), first[base.Hash].lastCost)}, x.Plan
-			}
-		}
-		if _, isDeep := deep[hash.String()]; !isDeep && first[hash].index == nil {
-			first[hash] = firstLevel{index: x}
+// toFirstLevel replaces each deeper patch that a plan names with what it leans on. It also returns the patched bundles that the
+// plan may then name.
+func toFirstLevel(src pack.Source, plan patch.Plan, previous map[xet.Hash]*pack.Index) (patch.Plan, map[xet.Hash]level, error) {
+	first := map[xet.Hash]level{}
+	var byDepth [pack.MaxDepth + 1]map[string]patch.Plan
+	note := func(hash xet.Hash, l level) {
+		if depth := l.index.Depth(); depth == 1 && l.lastCost >= first[hash].lastCost {
+			first[hash] = l
+		} else if depth > 1 && byDepth[depth] == nil {
+			byDepth[depth] = map[string]patch.Plan{hash.String(): l.index.Plan}
+		} else if depth > 1 {
+			byDepth[depth][hash.String()] = l.index.Plan
 		}
 	}
-	return plan.Through(deep), first, nil
+	for hash, x := range previous {
+		note(hash, level{index: x})
+		if err := descend(src, x, 0, note); err != nil {
+			return nil, nil, err
+		}
+	}
+	for _, plans := range slices.Backward(byDepth[2:]) {
+		plan = plan.Through(plans)
+	}
+	return plan, first, nil
 }
 
 func storedSite(s pack.Site) storage.Site {

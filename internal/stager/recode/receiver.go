@@ -11,11 +11,8 @@ import (
 	"errors"
 	"log/slog"
 	"runtime"
-	"slices"
 
 	"granary/internal/bundleread"
-	"granary/internal/catalog"
-	"granary/internal/catalog/storage"
 	"granary/internal/control/leaderapi"
 	"granary/internal/fair"
 	"granary/internal/format/bundle"
@@ -145,48 +142,5 @@ func (t *task) adopt(ctx context.Context, sent Sent, patched pushed.Bundle) (l L
 		return l, nil, err
 	}
 	defer t.leave()
-	src := t.coder.bundles.Source(ctx)
-	defer src.Close()
-	if l, err = t.coder.lean(ctx, src, sent.Plan, question); err != nil {
-		return l, nil, err
-	} else if len(l.Needs) == 0 || l.HasLostMuch() {
-		return l, nil, errNewBase
-	} else if !leanOnlyOn(sent.Repo, l.through...) {
-		return l, nil, errForeignBase
-	}
-	go t.coder.keepBases(context.WithoutCancel(ctx), l)
-	go t.coder.packer.beginTopUps(context.WithoutCancel(ctx), sent.User, l.weakCarriers())
-	needs, err := pack.NeedsToAdopt(src, sent.Plan, l.previous, l.Plan)
-	if err != nil {
-		return l, nil, err
-	}
-	end, err := t.gather(ctx, src, needs)
-	defer end()
-	if err != nil {
-		return l, nil, err
-	}
-	blocks := pack.Sent{Plan: sent.Plan}
-	for _, b := range patched {
-		for _, c := range b.Chunks {
-			blocks.Chunks = append(blocks.Chunks, pack.Chunk{Hash: c.Hash, Len: int(c.Size)})
-		}
-		blocks.Blocks = append(blocks.Blocks, pack.Block{Chunks: len(b.Chunks), Coded: b.Coded})
-	}
-	member, err := t.make(ctx, src, making{patched.Sections(), func(m pack.Maker) (*pack.Member, error) {
-		return m.Adopt(sent.Hash, blocks, l.previous, l.Plan)
-	}}, int64(len(sent.Body))+int64(l.costOfDrift(src)*float64(t.size)))
-	if err == nil {
-		t.coder.remember(member)
-	}
-	return l, member, err
-}
-
-var errForeignBase = errors.New("the previous version leans on another repository")
-
-// leanOnlyOn reports whether the generations are patched, and only on the repository's own bundles. Anybody can come to have
-// a patched bundle, by uploading the same bytes. Whether they may read its bases is for the leader to decide, after the commit.
-func leanOnlyOn(repo catalog.RepoID, patches ...*storage.Patch) bool {
-	return !slices.ContainsFunc(patches, func(p *storage.Patch) bool {
-		return p == nil || !p.VisibleTo(func(of catalog.RepoID) bool { return of == repo })
-	})
+	return t.adoptOn(ctx, sent, patched, question)
 }

@@ -88,7 +88,7 @@ func (r WholeReceiver) readiness(ctx context.Context, b leaderapi.BundlePlan) (R
 func (r WholeReceiver) lean(ctx context.Context, src *bundleread.Source, b leaderapi.BundlePlan) (l Leaning, err error) {
 	if !b.Plan.Valid() {
 		return l, errors.New("the plan is not valid")
-	} else if l, err = r.coder.lean(ctx, src, b.Plan, r.coder.announce(b.Plan)); err != nil {
+	} else if l, err = r.coder.lean(ctx, src, b.Plan, r.coder.announce(b.Plan), false); err != nil {
 		return l, err
 	} else if !l.isAllowedBy(b) {
 		return l, errors.New("the previous version has been patched since the plan was approved")
@@ -112,7 +112,6 @@ func (r WholeReceiver) receive(ctx context.Context, whole Whole, frames io.Reade
 	} else if err != nil {
 		return none, err
 	}
-	r.coder.remember(member)
 	refs, err := r.coder.packer.recordOnce(ctx, whole.Flow, []Patch{{Member: member, Foreign: whole.Foreign}}, r.coder.packer.open(), basesAsTheyAre)
 	stages.Done("record")
 	if err != nil {
@@ -153,6 +152,8 @@ func (r WholeReceiver) codeWhole(ctx context.Context, whole Whole, frames io.Rea
 	member, err := t.makeInOneTry(ctx, src, whole, leaning, stages)
 	if err == nil && leaning.NeedsNewBase(member) {
 		return nil, errNewBase
+	} else if err == nil {
+		r.coder.remember(src, member)
 	}
 	return member, err
 }

@@ -23,17 +23,7 @@ func (s *salvage) patchOf(ctx context.Context, hash xet.Hash) *source {
 	if err != nil {
 		return nil
 	}
-	// An intermediate is rebuilt from its own patch only where that gives more than is found of it.
-	var found []xet.Hash
-	for _, base := range x.Bases {
-		if _, isIntermediate := x.SiteOf(base.Hash); isIntermediate {
-			inner, err := x.Over(carriers).Index(base.Hash)
-			if err != nil || base.Chunks.Minus(carriers.get(base.Hash).chunks).Len() <= base.Chunks.Minus(carriers.rebuildable(inner)).Len() {
-				found = append(found, base.Hash)
-			}
-		}
-	}
-	x = x.WithPlain(found)
+	x = x.WithPlain(carriers.betterFound(x))
 	return newSource(x.Table, carriers.rebuildable(x), 1, func(_ context.Context, from, to int, dst []byte) error {
 		needs, err := x.Needs(carriers, from, to)
 		if err != nil {
@@ -69,6 +59,25 @@ func (s *standIns) get(hash xet.Hash) *standIn {
 		s.bundles[hash] = &standIn{remains: r, table: r.layOut(), frames: map[int][]byte{}}
 	}
 	return s.bundles[hash]
+}
+
+// betterFound lists the intermediates, at any depth, of which as much is found as their own patches give.
+func (s *standIns) betterFound(x *pack.Index) (found []xet.Hash) {
+	intermediates, _ := x.Intermediates(s) // one whose index is lost gives nothing
+	for _, base := range x.Bases {
+		inner, isIntermediate := intermediates[base.Hash]
+		if inner != nil {
+			below := s.betterFound(inner)
+			if base.Chunks.Minus(s.rebuildable(inner.WithPlain(below))).Len() < base.Chunks.Minus(s.get(base.Hash).chunks).Len() {
+				found = append(found, below...)
+				continue
+			}
+		}
+		if isIntermediate {
+			found = append(found, base.Hash)
+		}
+	}
+	return found
 }
 
 // rebuildable lists the chunks of those blocks of a patch for which nothing is lacking.

@@ -1,0 +1,110 @@
+package latest
+
+import (
+	"bytes"
+	"sync"
+	"testing"
+
+	"granary/internal/format/pack"
+	"granary/internal/format/xet"
+	"granary/internal/must"
+)
+
+// version is a bundle of one chunk.
+type version struct {
+	data   []byte
+	hash   xet.Hash
+	member *pack.Member
+}
+
+func versionOf(run, step int) version {
+	v := version{data: bytes.Repeat([]byte{byte(run), byte(step)}, 50)}
+	var tree xet.Tree
+	tree.Add(xet.ChunkHash(v.data), len(v.data))
+	stored := pack.Stored{Body: xet.AppendUncompressed(nil, v.data)}
+	v.hash, stored.Table = tree.BundleHash(), stored.Table.Append(xet.ChunkHash(v.data), stored.Body, v.data)
+	v.member = must.Get(pack.Code(pack.Memory{v.hash: stored}, v.hash, nil))
+	return v
+}
+
+// push does what a stager does for a step, and reports whether the previous one was known.
+func push(t *testing.T, s *Store, run, step int) bool {
+	old, now := versionOf(run, step-1), versionOf(run, step)
+	room := s.Room(len(now.data), []xet.Hash{old.hash})
+	defer room.Close(now.member)
+	known, release := s.Borrow([]xet.Hash{old.hash})
+	defer release()
+	copy(room.Bytes(), now.data)
+	if len(known) > 0 && !bytes.Equal(known[old.hash].Bytes, old.data) {
+		t.Errorf("step %d of run %d has other bytes", step-1, run)
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.mapped() > s.limit {
+		t.Errorf("%d bytes are mapped", s.mapped())
+	}
+	return len(known) > 0
+}
+
+func (s *Store) mapped() int {
+	n := s.kept + s.writing
+	for _, mapping := range s.spare {
+		n += len(mapping)
+	}
+	return n
+}
+
+func TestRunsFindTheirLastStepsAsFarAsThoseFit(t *testing.T) {
+	const fit = 28
+	s := New(32 * hugePage)
+	defer s.Drop()
+	found := func(firstRun, runs, steps int) (last int) {
+		for step := 1; step <= steps; step++ {
+			last = 0
+			for run := range runs {
+				if push(t, s, firstRun+run, step) {
+					last++
+				}
+			}
+		}
+		return last
+	}
+	if n := found(0, fit, 3); n != fit || s.mapped() != (fit+1)*hugePage {
+		t.Errorf("%d were found, in %d bytes", n, s.mapped())
+	}
+	// Keeping the most recent ones would find none.
+	if n := found(100, 2*fit, 30); n < fit/2 {
+		t.Errorf("of twice as many as fit, which came after others, %d were found", n)
+	}
+}
+
+func TestBorrowedBytesOutliveTheirEntry(t *testing.T) {
+	s := New(16 * hugePage)
+	var runs sync.WaitGroup
+	for run := range 8 {
+		runs.Go(func() {
+			for step := 1; step < 30; step++ {
+				push(t, s, run/2, step)
+				if step%10 == run {
+					s.Drop()
+				}
+			}
+		})
+	}
+	runs.Wait()
+	if s.Drop(); s.mapped() != 0 {
+		t.Errorf("%d bytes are left", s.mapped())
+	}
+}
+
+func TestAFailedStepLeavesThePreviousOne(t *testing.T) {
+	s := New(16 * hugePage)
+	defer s.Drop()
+	push(t, s, 0, 1)
+	room := s.Room(100, []xet.Hash{versionOf(0, 1).hash})
+	clear(room.Bytes())
+	room.Close(nil)
+	if !push(t, s, 0, 2) {
+		t.Error("it is gone")
+	}
+}
