@@ -59,3 +59,55 @@ func TestALostIntermediateStopsNoPushAndUploadsMendItsDependants(t *testing.T) {
 		pull(t, c.Cluster, repo, cp)
 	}
 }
+
+// pushChain has `granary push` send a base and three steps, each of which leans on the last. It also returns the steps' packs.
+func (c storing) pushChain() (versions []*checkpoint.Checkpoint, packs []leaderapi.BundleInfo) {
+	trainer, cp := newPusher(c.t, c.Cluster), newCheckpoint(c.t, 3*mib, 1)
+	for step := range 4 {
+		trainer.push(anyAmount, repo, contentsOf(c.t, cp).inFolder(c.t))
+		await(c.t, c.Cluster, cluster.Drained)
+		if patch := c.patchOf(cp); step > 0 && (patch == nil || len(patch.Carriers) != step+1) {
+			c.t.Fatalf("step %d is stored as %+v", step, patch)
+		} else if step > 0 {
+			packs = append(packs, patch.Carriers[0])
+		}
+		versions, cp = append(versions, cp), cp.Next(checkpoint.Step)
+	}
+	return versions, packs
+}
+
+func TestAChainOutlivesThePurgeOfAVersionInItsMiddle(t *testing.T) {
+	c := startStoring(t)
+	versions, packs := c.pushChain()
+	must(t, c.Sim("drop-caches"))
+	pull(t, c.Cluster, repo, versions[3])
+	c.call(fmt.Sprintf(`api.permanently_delete_lfs_files(repo, [f for f in api.list_lfs_files(repo) if f.file_oid == %q], rewrite_history=False)`,
+		versions[2].Files[0].SHA256()))
+	leaveTheHostsInTime(t, c.Cluster, packs[1].Generation)
+	must(t, c.Sim("drop-caches"))
+	pull(t, c.Cluster, repo, versions[3])
+	granary(t, c.Cluster, "fsck", "--deep")
+}
+
+func TestUploadingTheLostStartOfAChainMendsItsEnd(t *testing.T) {
+	c := startStoring(t)
+	versions, packs := c.pushChain()
+	c.lose(packs[0].Generation)
+	out, _ := c.Granary("fsck", "--deep", "--json")
+	mentions(t, out, versions[3].Files[0].SHA256())
+	c.call(`api.create_tag(repo, tag="end")`)
+	c.sent(func() { push(t, c.Cluster, repo, versions[1]) })
+	must(t, c.Sim("drop-caches"))
+	pull(t, c.Cluster, repo, versions[3], "--revision", "end")
+}
+
+func TestTheLostStartOfAChainThatIsPushedAsAPatchHealsItsEnd(t *testing.T) {
+	c := startStoring(t)
+	versions, packs := c.pushChain()
+	c.lose(packs[0].Generation)
+	_, err := c.Granary("fsck")
+	refused(t, err, "3 files cannot be rebuilt")
+	first, second := contentsOf(t, versions[0]), contentsOf(t, versions[1])
+	newPusher(t, c.Cluster).push(anyAmount, repo, second.inFolder(t), "--base", first.inFolder(t), "--revision", "healed")
+	c.servesAfterFsck(contentsOf(t, versions[3]))
+}

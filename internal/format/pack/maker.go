@@ -79,9 +79,10 @@ func (m Maker) Adopt(hash xet.Hash, sent Sent, previous map[xet.Hash]*Index, pla
 		return nil, corrupt("bundle %s lacks a chunk, or its plan is not valid", hash)
 	}
 	j := &making{Maker: m, hash: hash, chunks: sent.Chunks, blocks: slices.Clone(sent.Blocks), previous: previous}
+	j.isKept = slices.Equal(sent.Plan.Within(0, xet.MaxBundleDecoded), plan.Within(0, xet.MaxBundleDecoded))
 	j.code = func(w *workbench, b extent) (_ []byte, err error) {
 		was, now, coded := b.of(sent.Plan), b.of(j.plan), sent.Blocks[b.number].Coded
-		if slices.Equal(was, now) {
+		if j.isKept || slices.Equal(was, now) {
 			return coded, nil
 		}
 		err = w.with(was, w.data, purpose{index: withPrevious{w.reader.src, previous}.Index}, func(base patch.Pieces) error { return base.Decode(w.data, coded) })
@@ -121,9 +122,10 @@ type making struct {
 	blocks   []Block
 	previous map[xet.Hash]*Index
 	code     func(*workbench, extent) (coded []byte, _ error)
+	isKept   bool // no block is coded here, so none can fit a base that was read wrong
 
 	plan     patch.Plan
-	leanedOn map[string]bool // its bases
+	leanedOn map[string]bool // the bases that it is coded against
 	depth    int             // of the deepest bundle that is rebuilt
 	decoded  func() []byte   // calls Into once
 	proof    proof
@@ -148,7 +150,7 @@ func (j *making) run(plan patch.Plan) (*Member, error) {
 	}
 	j.leanedOn = map[string]bool{}
 	for _, s := range j.plan {
-		j.leanedOn[s.Base] = true
+		j.leanedOn[s.Base] = !j.isKept
 	}
 	if err := j.findDepth(); err != nil {
 		return nil, err
