@@ -153,7 +153,7 @@ func (s *Stager) Run(ctx context.Context) error {
 	s.work.Go(func() { s.watchShelf(ctx) })
 	s.work.Go(func() { s.feed.Run(ctx, s.Cluster) })
 	s.work.Go(func() { s.receiver.Run(ctx) })
-	s.work.Go(func() { s.coder.Latest.Run(ctx) })
+	s.work.Go(func() { s.coder.Latest.Run(ctx, s.receiver) })
 	s.work.Go(func() {
 		for ctx.Err() == nil {
 			if s.Cluster.Displaced() != nil {

@@ -7,7 +7,6 @@ package latest
 
 import (
 	"container/list"
-	"context"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -15,7 +14,6 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"granary/internal/clock"
 	"granary/internal/format/bundle"
 	"granary/internal/format/pack"
 	"granary/internal/format/xet"
@@ -41,7 +39,14 @@ type Store struct {
 	order   list.List // of *entry, the oldest first
 	kept    int       // the bytes of the entries' mappings, also of those that are forgotten but still in use
 	writing int       // the bytes that Rooms have
-	spare   [][]byte  // mappings for the next Rooms. A new one costs about as much as a patch, since the kernel clears it.
+	spare   [][]byte  // mappings for the next Rooms
+	putOff  []described
+	wake    chan struct{} // says that putOff has grown
+}
+
+type described struct {
+	hash  xet.Hash
+	table bundle.Table
 }
 
 type entry struct {
@@ -52,7 +57,9 @@ type entry struct {
 }
 
 // New returns a Store that maps at most limit bytes.
-func New(limit int64) *Store { return &Store{limit: int(limit), byHash: map[xet.Hash]*list.Element{}} }
+func New(limit int64) *Store {
+	return &Store{limit: int(limit), byHash: map[xet.Hash]*list.Element{}, wake: make(chan struct{}, 1)}
+}
 
 // Borrow returns those of the bundles that the Store has. They must not be touched after release.
 func (s *Store) Borrow(hashes []xet.Hash) (_ pack.Known, release func()) {
@@ -84,14 +91,16 @@ type Room struct {
 	len      int
 	replaces []xet.Hash
 	bytes    []byte
+
+	mayPutOff, isPutOff bool
 }
 
 // Room returns a Room of n bytes, for a bundle that is a later version of others.
 func (s *Store) Room(n int, replaces []xet.Hash) *Room {
-	return &Room{store: s, len: n, replaces: replaces}
+	return &Room{store: s, len: n, replaces: replaces, mayPutOff: true}
 }
 
-// Bytes returns nil if there is no room.
+// Bytes returns nil if there is no room, or if the Store will load the bundle later: see load.go.
 func (r *Room) Bytes() []byte {
 	s, size := r.store, (r.len+hugePage-1)&^(hugePage-1)
 	if s == nil || r.bytes != nil {
@@ -99,29 +108,36 @@ func (r *Room) Bytes() []byte {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.writing+size > s.limit/writingShare || !s.admits(size, r.replaces) {
+	replacesKept := slices.ContainsFunc(r.replaces, func(hash xet.Hash) bool { return s.byHash[hash] != nil })
+	isAdmitted := replacesKept || s.kept+s.writing+size <= s.mostKept() || !r.mayPutOff || rand.IntN(pushesOneIn) == 0
+	if !isAdmitted || s.writing+size > s.limit/writingShare {
 		return nil
-	} else if mapping := s.take(size); mapping != nil {
+	}
+	mapping := s.takeSpare(size)
+	r.isPutOff = mapping == nil && r.mayPutOff && !replacesKept && !slices.ContainsFunc(s.putOff, r.isAfter)
+	if mapping == nil && !r.isPutOff {
+		mapping = s.newMapping(size)
+	}
+	if mapping != nil {
 		r.bytes, s.writing = mapping[:r.len], s.writing+size
 	}
 	return r.bytes
 }
 
-// admits reports whether a bundle of this size is likely to be kept.
-func (s *Store) admits(size int, replaces []xet.Hash) bool {
-	return s.kept+s.writing+size <= s.mostKept() || slices.ContainsFunc(replaces, func(hash xet.Hash) bool { return s.byHash[hash] != nil }) ||
-		rand.IntN(pushesOneIn) == 0
-}
+func (r *Room) isAfter(b described) bool { return slices.Contains(r.replaces, b.hash) }
 
 func (s *Store) mostKept() int { return s.limit - s.limit/writingShare }
 
-// take returns a mapping of this size, or nil if that would pass the limit.
-func (s *Store) take(size int) []byte {
+func (s *Store) takeSpare(size int) (mapping []byte) {
 	if i := slices.IndexFunc(s.spare, func(mapping []byte) bool { return len(mapping) == size }); i >= 0 {
-		mapping := s.spare[i]
+		mapping = s.spare[i]
 		s.spare = slices.Delete(s.spare, i, i+1)
-		return mapping
 	}
+	return mapping
+}
+
+// newMapping returns nil if that would pass the limit.
+func (s *Store) newMapping(size int) []byte {
 	free := s.limit - s.kept - s.writing - size
 	if s.trimSpare(free); free < 0 {
 		return nil
@@ -146,6 +162,14 @@ func (s *Store) trimSpare(most int) {
 
 // Close forgets the earlier versions and keeps the Room's bytes, if they have become a member. Otherwise member is nil.
 func (r *Room) Close(member *pack.Member) {
+	if member == nil {
+		r.close(nil)
+	} else {
+		r.close(&described{member.Ref(0).Hash, member.Table()})
+	}
+}
+
+func (r *Room) close(b *described) {
 	s, mapping := r.store, r.bytes[:cap(r.bytes)]
 	if s == nil {
 		return
@@ -154,13 +178,16 @@ func (r *Room) Close(member *pack.Member) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.writing -= len(mapping)
-	if member != nil {
+	if b != nil {
+		s.putOff = slices.DeleteFunc(s.putOff, r.isAfter)
 		for _, hash := range r.replaces {
 			s.forget(hash)
 		}
 	}
-	if isLent && member != nil {
-		s.keep(member.Ref(0).Hash, member.Table(), r.bytes)
+	if b != nil && r.isPutOff {
+		s.loadLater(*b)
+	} else if b != nil && isLent {
+		s.keep(b.hash, b.table, r.bytes)
 	} else if isLent {
 		s.spare = append(s.spare, mapping)
 	} else if mapping != nil {
@@ -191,14 +218,11 @@ func (s *Store) letGo(e *entry) {
 }
 
 // Drop forgets every bundle.
-func (s *Store) Drop() { s.dropBefore(time.Now()) }
-
-// Run forgets the bundles of runs that have stopped, until ctx ends.
-func (s *Store) Run(ctx context.Context) {
-	defer s.Drop()
-	for clock.Sleep(ctx, keptFor/6) == nil {
-		s.dropBefore(time.Now().Add(-keptFor))
-	}
+func (s *Store) Drop() {
+	s.mu.Lock()
+	s.putOff = nil
+	s.mu.Unlock()
+	s.dropBefore(time.Now())
 }
 
 func (s *Store) dropBefore(t time.Time) {
@@ -207,5 +231,7 @@ func (s *Store) dropBefore(t time.Time) {
 	for at := s.order.Front(); at != nil && !at.Value.(*entry).since.After(t); at = s.order.Front() {
 		s.forget(at.Value.(*entry).hash)
 	}
-	s.trimSpare(0)
+	if s.order.Len() == 0 {
+		s.trimSpare(0)
+	}
 }

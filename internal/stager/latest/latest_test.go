@@ -2,9 +2,14 @@ package latest
 
 import (
 	"bytes"
+	"context"
+	"errors"
 	"sync"
 	"testing"
+	"testing/synctest"
+	"time"
 
+	"granary/internal/format/bundle"
 	"granary/internal/format/pack"
 	"granary/internal/format/xet"
 	"granary/internal/must"
@@ -97,9 +102,43 @@ func TestBorrowedBytesOutliveTheirEntry(t *testing.T) {
 	}
 }
 
+// loader has the first step of each run.
+type loader struct{ lull chan struct{} }
+
+func (l loader) AwaitLull(context.Context) { <-l.lull }
+
+func (loader) LoadDecoded(_ context.Context, hash xet.Hash, _ bundle.Table, dst []byte) error {
+	if v := versionOf(0, 1); v.hash == hash {
+		copy(dst, v.data)
+		return nil
+	}
+	return errors.New("the bundle is not stored")
+}
+
+func TestAFirstStepTakesNoNewMemoryUntilItHasEnded(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, l := New(16*hugePage), loader{make(chan struct{})}
+		go s.Run(t.Context(), l)
+		push(t, s, 0, 1)
+		push(t, s, 1, 1)
+		if synctest.Wait(); s.mapped() != 0 {
+			t.Errorf("%d bytes are mapped during the step", s.mapped())
+		}
+		close(l.lull)
+		if synctest.Wait(); !push(t, s, 0, 2) || push(t, s, 1, 2) {
+			t.Error("only the first run's step could be loaded")
+		}
+		time.Sleep(keptFor * 5 / 4)
+		if synctest.Wait(); s.mapped() != 0 {
+			t.Errorf("%d bytes have outlived their runs", s.mapped())
+		}
+	})
+}
+
 func TestAFailedStepLeavesThePreviousOne(t *testing.T) {
 	s := New(16 * hugePage)
 	defer s.Drop()
+	push(t, s, 0, 0)
 	push(t, s, 0, 1)
 	room := s.Room(100, []xet.Hash{versionOf(0, 1).hash})
 	clear(room.Bytes())

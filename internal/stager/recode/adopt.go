@@ -18,6 +18,7 @@ import (
 	"granary/internal/bundleread"
 	"granary/internal/catalog"
 	"granary/internal/catalog/storage"
+	"granary/internal/control/leaderapi"
 	"granary/internal/format/bundle"
 	"granary/internal/format/pack"
 	"granary/internal/format/pushed"
@@ -83,6 +84,23 @@ func (t *task) adoptFrom(ctx context.Context, src *bundleread.Source, sent Sent,
 		adopted.WithLabelValues("base").Inc()
 	}
 	return member, err
+}
+
+// LoadDecoded implements latest.Loader. It asks no host.
+func (r *Receiver) LoadDecoded(ctx context.Context, hash xet.Hash, table bundle.Table, dst []byte) error {
+	ctx, cancel := context.WithTimeout(bundleread.WithoutHosts(ctx), leaderapi.Patience(int64(len(dst))))
+	defer cancel()
+	refs, err := r.coder.bundles.Current(ctx, hash)
+	if err != nil {
+		return err
+	} else if refs[0] != table.Ref(refs[0].Gen, hash) {
+		return errors.New("the hub has the bundle in other frames")
+	}
+	var parts [][]byte
+	for i := range table.Chunks() {
+		parts = append(parts, make([]byte, xet.FrameHeaderLen), dst[table.DecodedOffset(i):table.DecodedOffset(i+1)])
+	}
+	return r.coder.bundles.Read(ctx, refs[0], table, 0, parts, nil)
 }
 
 // below lists the intermediates of the previous version, at every depth.
