@@ -1,7 +1,7 @@
 package bundleread
 
 // The blocks of a patch and of its intermediate are cut at different places. So two reads that meet both need the one block of the
-// intermediate that lies across the place, and its megabyte of the base. This file lets the first fetch that for both.
+// intermediate that lies across the place, and its megabyte of the base. Each further level of a chain adds as much. This file lets the first fetch that for both.
 //
 // A read fetches its own part and offers that part's ends before it waits for any other read, so no two wait for each other.
 
@@ -21,6 +21,12 @@ type sharedEnd struct {
 	frames []byte // is set before ready is closed, unless the read has failed
 }
 
+// borrowedEnd is the part of a run that another read's end has.
+type borrowedEnd struct {
+	end  *sharedEnd
+	part run
+}
+
 // part returns the chunks [from, to) of the run, in the same memory.
 func (r run) part(from, to int) run {
 	start := r.table.Offset(r.from)
@@ -28,8 +34,9 @@ func (r run) part(from, to int) run {
 }
 
 // readSharingEnds fills a run by calls of read, apart from the ends that other reads have lately fetched or are fetching.
-func (r *rebuilding) readSharingEnds(ctx context.Context, wanted run, read func(context.Context, run) error) (err error) {
-	own, offered, borrowed := r.divide(wanted, mayAskHosts(ctx))
+// It offers so many ends on each side.
+func (r *rebuilding) readSharingEnds(ctx context.Context, wanted run, ends int, read func(context.Context, run) error) (err error) {
+	own, offered, borrowed := r.divide(wanted, ends, mayAskHosts(ctx))
 	if own.from < own.to {
 		err = read(ctx, own)
 	}
@@ -42,27 +49,28 @@ func (r *rebuilding) readSharingEnds(ctx context.Context, wanted run, read func(
 		close(e.ready)
 	}
 	for i := 0; i < len(borrowed) && err == nil; i++ {
-		part := wanted.part(max(wanted.from, borrowed[i].of.from), min(wanted.to, borrowed[i].of.to))
-		if !borrowed[i].fill(ctx, part) {
-			err = read(ctx, part)
+		if b := borrowed[i]; !b.end.fill(ctx, b.part) {
+			err = read(ctx, b.part)
 		}
 	}
 	return err
 }
 
 // divide takes the ends of a run that other reads offer. It returns what is left, and offers those of its ends that border on no other read.
-func (r *rebuilding) divide(wanted run, isCold bool) (own run, offered, borrowed []*sharedEnd) {
+func (r *rebuilding) divide(wanted run, ends int, isCold bool) (own run, offered []*sharedEnd, borrowed []borrowedEnd) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	own = wanted
-	for _, e := range r.ends.Keys() {
-		_, isRecent := r.ends.Fresh(e)
-		switch {
-		case !isRecent || e.isCold != isCold || e.of.ref != own.ref || e.of.to <= own.from || e.of.from >= own.to || own.from == own.to:
-		case e.of.from <= own.from:
-			own, borrowed = own.part(min(e.of.to, own.to), own.to), append(borrowed, e)
-		case e.of.to >= own.to:
-			own, borrowed = own.part(own.from, e.of.from), append(borrowed, e)
+	for before, all := -1, r.ends.Keys(); len(borrowed) > before; { // Taking one end may bring the next into reach.
+		before = len(borrowed)
+		for _, e := range all {
+			switch {
+			case e.of.ref != own.ref || e.isCold != isCold || e.of.to <= own.from || e.of.from >= own.to || own.from == own.to || !r.isRecent(e):
+			case e.of.from <= own.from:
+				borrowed, own = append(borrowed, borrowedEnd{e, own.part(own.from, min(e.of.to, own.to))}), own.part(min(e.of.to, own.to), own.to)
+			case e.of.to >= own.to:
+				borrowed, own = append(borrowed, borrowedEnd{e, own.part(e.of.from, own.to)}), own.part(own.from, e.of.from)
+			}
 		}
 	}
 	offer := func(from, to int) {
@@ -70,13 +78,25 @@ func (r *rebuilding) divide(wanted run, isCold bool) (own run, offered, borrowed
 		r.ends.Add(e, struct{}{})
 		offered = append(offered, e)
 	}
-	if own.len() > endLen && own.from == wanted.from {
-		offer(own.from, own.table.ChunkAt(own.table.Offset(own.from)+endLen))
-	}
-	if own.len() > endLen && own.to == wanted.to {
-		offer(own.table.ChunkAt(own.table.Offset(own.to)-endLen), own.to)
+	first, last := own, own
+	for range ends {
+		if first.len() > endLen && own.from == wanted.from {
+			to := own.table.ChunkAt(own.table.Offset(first.from) + endLen)
+			offer(first.from, to)
+			first = first.part(to, first.to)
+		}
+		if last.len() > endLen && own.to == wanted.to {
+			from := own.table.ChunkAt(own.table.Offset(last.to) - endLen)
+			offer(from, last.to)
+			last = last.part(last.from, from)
+		}
 	}
 	return own, offered, borrowed
+}
+
+func (r *rebuilding) isRecent(e *sharedEnd) bool {
+	_, ok := r.ends.Fresh(e)
+	return ok
 }
 
 // fill waits for the end, and copies and checks a part of it. It reports whether that has succeeded.

@@ -14,7 +14,7 @@ func TestReadsThatOverlapFetchTheirEndsOnceUnlessThoseAreSpoilt(t *testing.T) {
 		r.LimitMemory(0)
 		read := func(from, to int, failure error) (fetched int) {
 			wanted := run{all.chosen, from, to, make([]byte, all.part(from, to).len())}
-			err := r.readSharingEnds(t.Context(), wanted, func(_ context.Context, part run) error {
+			err := r.readSharingEnds(t.Context(), wanted, 1, func(_ context.Context, part run) error {
 				fetched += part.to - part.from
 				copy(part.frames, all.part(part.from, part.to).frames)
 				return failure
@@ -35,5 +35,25 @@ func TestReadsThatOverlapFetchTheirEndsOnceUnlessThoseAreSpoilt(t *testing.T) {
 		if got := read(25, 75, nil); got != want {
 			t.Errorf("between two %s reads, %d chunks were fetched", name, got)
 		}
+	}
+}
+
+func TestReadsOfAChainShareAnEndForEachLevel(t *testing.T) {
+	all, r, fetched := randomRun(300, 64<<10), new(Reader), 0
+	r.LimitMemory(64 << 20)
+	for _, chunks := range [][2]int{{0, 100}, {200, 300}, {50, 250}} {
+		wanted := run{chosen: all.chosen, from: chunks[0], to: chunks[1]}
+		wanted.frames = make([]byte, wanted.len())
+		err := r.readSharingEnds(t.Context(), wanted, 3, func(_ context.Context, part run) error {
+			fetched += part.to - part.from
+			copy(part.frames, all.part(part.from, part.to).frames)
+			return nil
+		})
+		if err != nil || !bytes.Equal(wanted.frames, all.part(wanted.from, wanted.to).frames) {
+			t.Errorf("chunks %d are wrong (%v)", chunks, err)
+		}
+	}
+	if fetched != 300 {
+		t.Errorf("%d chunks were fetched", fetched)
 	}
 }

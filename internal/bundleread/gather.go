@@ -48,8 +48,14 @@ func (s *Source) Learn(g storage.Generation) {
 	s.reader.records.Add(g.Ref.Gen, g)
 }
 
-// IndexOf returns the index of a patched generation.
-func (s *Source) IndexOf(g storage.Generation) (*pack.Index, error) { return s.reader.indexOf(s, g) }
+// IndexOf returns the index of a patched generation, for a caller that will want its intermediates too.
+func (s *Source) IndexOf(g storage.Generation) (*pack.Index, error) {
+	x, err := s.reader.indexOf(s, g)
+	if err == nil {
+		s.openChain(g, x)
+	}
+	return x, err
+}
 
 // Gather opens this stager's copies of the bundles, and fetches the chunks of the others, as far as they fit in most bytes. It first calls
 // reserve for the memory of those. The Source and its later forks use them all until end is called, which must be done after an error too.

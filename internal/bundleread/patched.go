@@ -16,7 +16,7 @@ import (
 
 const (
 	blocksShared = 16
-	endsShared   = 64
+	endsShared   = 256
 	leastMemory  = 6 * pack.LeastSweepLen
 )
 

@@ -62,7 +62,6 @@ type rebuild struct {
 	index  *pack.Index
 	src    *Source
 	target *target
-	isDeep bool
 	work   sync.WaitGroup
 }
 
@@ -97,17 +96,6 @@ func (r *Reader) plainIntermediates(ctx context.Context, src *Source, x *pack.In
 	return plain
 }
 
-// intermediatesOf lists those at every depth, as far down as their indexes can be read.
-func intermediatesOf(src *Source, x *pack.Index) (hashes []xet.Hash) {
-	opened, _ := x.Intermediates(src)
-	for hash, inner := range opened {
-		if hashes = append(hashes, hash); inner != nil {
-			hashes = append(hashes, intermediatesOf(src, inner)...)
-		}
-	}
-	return hashes
-}
-
 func (r *Reader) rebuildBy(ctx context.Context, x *pack.Index, g storage.Generation, t *target) error {
 	err := r.rebuildWithin(WithoutHosts(ctx), &r.warm, x, g, t)
 	if errors.Is(err, ErrOnlyOnHosts) && mayAskHosts(ctx) {
@@ -122,7 +110,8 @@ func (r *Reader) rebuildWithin(ctx context.Context, memory *stepMemory, x *pack.
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	b := &rebuild{Reader: r, memory: memory, owner: uint64(g.Patch.Pack().Repo), src: r.Source(ctx, g.CarrierRefs...), target: t, isDeep: g.Patch.IsDeep()}
+	b := &rebuild{Reader: r, memory: memory, owner: uint64(g.Patch.Pack().Repo), src: r.Source(ctx, g.CarrierRefs...), target: t}
+	b.src.openChain(g, x)
 	from, to := x.Table.ChunkAt(int(t.checked)), x.Table.ChunkAt(int(t.end())-1)+1
 	if b.index, err = x.Sweeping(b.src, from, to, r.sweepLen(g)); err != nil {
 		return blamePatch(err)
@@ -255,10 +244,12 @@ func (b *rebuild) load(src *Source, from, to int, arrived func(run)) error {
 		return err
 	}
 	read := func(ctx context.Context, wanted run) error { return b.readInParts(ctx, wanted, arrived) }
-	if !b.isDeep {
+	if b.index.Depth() == 1 {
 		return src.load(needs, read)
 	}
-	return src.load(needs, func(ctx context.Context, wanted run) error { return b.readSharingEnds(ctx, wanted, read) })
+	return src.load(needs, func(ctx context.Context, wanted run) error {
+		return b.readSharingEnds(ctx, wanted, b.index.Depth()-1, read)
+	})
 }
 
 func (b *rebuild) rebuildShared(src pack.Source, s *step) {

@@ -184,7 +184,8 @@ func TestAPatchThatFitsOnlyDamagedMemoryGivesNoMember(t *testing.T) {
 		second := bytes.Clone(first)
 		clear(second[page:][:len(zeroPage)])
 		sum := bundle.Checksum(second)
-		if copy(second[page+99:], []byte{0xf1, 0x76, 0xec, 0x05, 0x01}); bundle.Checksum(second) != sum {
+		copy(second[page+99:], []byte{0xf1, 0x76, 0xec, 0x05, 0x01})
+		if bundle.Checksum(second) != sum {
 			t.Fatal("the checksum notices the page")
 		}
 		all := Memory{}

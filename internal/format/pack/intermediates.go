@@ -40,6 +40,16 @@ type intermediate struct {
 // Depth is how many patches are applied in turn to rebuild the bundle.
 func (x *Index) Depth() int { return x.depth }
 
+// IsOpen reports whether the indexes of its intermediates have been read, at every depth.
+func (x *Index) IsOpen() bool {
+	for _, i := range x.intermediates {
+		if inner := i.index.Load(); inner == nil || !inner.IsOpen() {
+			return false
+		}
+	}
+	return true
+}
+
 // Intermediates opens those of the bundle's bases that are patched. After an error, the ones that it could not open are nil.
 func (x *Index) Intermediates(src Source) (opened map[xet.Hash]*Index, failure error) {
 	opened = map[xet.Hash]*Index{}

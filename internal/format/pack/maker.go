@@ -173,7 +173,8 @@ func (j *making) run(plan patch.Plan) (*Member, error) {
 
 func (j *making) findDepth() error {
 	deep, err := deepBaseOf(j.Source, j.plan)
-	if j.depth = 2; deep != nil {
+	j.depth = 2
+	if deep != nil {
 		j.depth = deep.depth
 	}
 	for _, x := range j.previous {

@@ -139,7 +139,8 @@ func (s *Store) takeSpare(size int) (mapping []byte) {
 // newMapping returns nil if that would pass the limit.
 func (s *Store) newMapping(size int) []byte {
 	free := s.limit - s.kept - s.writing - size
-	if s.trimSpare(free); free < 0 {
+	s.trimSpare(free)
+	if free < 0 {
 		return nil
 	}
 	mapping, err := unix.Mmap(-1, 0, size, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANON)
@@ -153,7 +154,8 @@ func (s *Store) newMapping(size int) []byte {
 // trimSpare unmaps all but the newest spare mappings, of at most so many bytes.
 func (s *Store) trimSpare(most int) {
 	for i, mapping := range slices.Backward(s.spare) {
-		if most -= len(mapping); most < 0 {
+		most -= len(mapping)
+		if most < 0 {
 			_ = unix.Munmap(mapping) // it fails only for what is no mapping
 			s.spare = slices.Delete(s.spare, i, i+1)
 		}
@@ -212,7 +214,8 @@ func (s *Store) forget(hash xet.Hash) {
 }
 
 func (s *Store) letGo(e *entry) {
-	if e.users--; e.users == 0 {
+	e.users--
+	if e.users == 0 {
 		s.kept, s.spare = s.kept-cap(e.Bytes), append(s.spare, e.Bytes[:cap(e.Bytes)])
 	}
 }

@@ -97,7 +97,8 @@ func TestBorrowedBytesOutliveTheirEntry(t *testing.T) {
 		})
 	}
 	runs.Wait()
-	if s.Drop(); s.mapped() != 0 {
+	s.Drop()
+	if s.mapped() != 0 {
 		t.Errorf("%d bytes are left", s.mapped())
 	}
 }
@@ -121,15 +122,18 @@ func TestAFirstStepTakesNoNewMemoryUntilItHasEnded(t *testing.T) {
 		go s.Run(t.Context(), l)
 		push(t, s, 0, 1)
 		push(t, s, 1, 1)
-		if synctest.Wait(); s.mapped() != 0 {
+		synctest.Wait()
+		if s.mapped() != 0 {
 			t.Errorf("%d bytes are mapped during the step", s.mapped())
 		}
 		close(l.lull)
-		if synctest.Wait(); !push(t, s, 0, 2) || push(t, s, 1, 2) {
+		synctest.Wait()
+		if !push(t, s, 0, 2) || push(t, s, 1, 2) {
 			t.Error("only the first run's step could be loaded")
 		}
 		time.Sleep(keptFor * 5 / 4)
-		if synctest.Wait(); s.mapped() != 0 {
+		synctest.Wait()
+		if s.mapped() != 0 {
 			t.Errorf("%d bytes have outlived their runs", s.mapped())
 		}
 	})

@@ -25,12 +25,11 @@ func TestStepsFormShortChainsAndNeedNoBaseUnlessTheirMemoryIsLost(t *testing.T) 
 
 	var refs []bundle.Ref
 	for step := 1; step <= steps; step++ {
-		if known, release := kept.Borrow([]xet.Hash{previous}); step == lostBefore {
+		known, release := kept.Borrow([]xet.Hash{previous})
+		if step == lostBefore {
 			clear(known[previous].Bytes[8<<10:][:4<<10])
-			release()
-		} else {
-			release()
 		}
+		release()
 		before := s.FromMemory()
 		ref := must.Get(s.Receive(t.Context(), sentAs(to, ingesttest.Trained(step, size), ingesttest.Trained(step-1, size), previous, 0)))
 		if fromMemory := s.FromMemory() > before; ref.Gen == 0 || fromMemory != (step > 2 && step != lostBefore) {
