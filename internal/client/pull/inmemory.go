@@ -32,3 +32,9 @@ func (try *pullTry) reuseMemory(ctx context.Context, files []*assemble.File, pla
 		}
 	}
 }
+
+// ReportFailure makes a follower that is about to be stopped count as failed, and not as gone.
+func (p *Puller) ReportFailure(err error) {
+	p.reporter.stopWith(context.Background())
+	p.reporter.failForGood(err)
+}

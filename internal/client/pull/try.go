@@ -120,7 +120,7 @@ func (try *pullTry) run(ctx context.Context) (_ *folder.Published, err error) {
 	}
 	try.times.reach(&try.times.Listed)
 	try.rev.Chosen = choose(try.rev.All, try.rev.Filter)
-	if len(try.rev.Chosen) == 0 && len(try.rev.All) > 0 {
+	if len(try.rev.Chosen) == 0 && len(try.rev.All) > 0 && try.memory == nil {
 		return nil, errors.New("--include and --exclude leave none of the revision's files")
 	}
 	if try.rev.Line, err = try.lookups.line(); err != nil {

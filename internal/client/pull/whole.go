@@ -18,6 +18,9 @@ type notWhole struct{ error }
 // Only the files that the filter takes can show a flaw, so --exclude gets round one in a folder that nobody loads.
 // A follower calls it before the files are fetched too, when it goes only by their names and indexes.
 func (try *pullTry) checkWhole(ctx context.Context) error {
+	if try.memory != nil && len(try.targets) == 0 { // A model's server may start before the trainer's first step.
+		return notWhole{fmt.Errorf("commit %.12s has no safetensors files outside its folders", try.rev.Commit)}
+	}
 	fetched := len(try.files) > 0
 	if try.rev.Dataset || !fetched && !try.job.follows {
 		return nil

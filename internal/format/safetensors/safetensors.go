@@ -15,13 +15,16 @@ import (
 // LengthSize is the size of the number that starts a file. The header follows it.
 const LengthSize = 8
 
+// metadataKey is the one member of a header that is no tensor.
+const metadataKey = "__metadata__"
+
 // HeaderLength decodes a file's first LengthSize bytes. The result is unchecked, and may be negative.
 func HeaderLength(start []byte) int64 { return int64(binary.LittleEndian.Uint64(start)) }
 
 // eachTensor calls visit with the name and the JSON of each tensor in a header.
 func eachTensor(header []byte, visit func(name string, entry []byte) error) error {
 	return jsonobj.EachMember(header, func(name string, entry []byte) error {
-		if name == "__metadata__" {
+		if name == metadataKey {
 			return nil
 		}
 		return visit(name, entry)

@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"io"
 	"slices"
+
+	"granary/internal/format/jsonobj"
 )
 
 // maxListedHeader is the longest header that ReadTensors accepts, since it keeps every tensor in memory. That is
@@ -22,21 +24,42 @@ type Tensor struct {
 	From, To int64
 }
 
+// Entry is what a header says of a tensor, which is the bytes [From, To) of the file.
+type Entry struct {
+	Name, Dtype string
+	Shape       []int64
+	From, To    int64
+}
+
 // ReadTensors lists the tensors of a file of the given size in the file's order, without the empty ones. It refuses
-// tensors that overlap or lie outside the file.
+// what ReadEntries does.
 func ReadTensors(file io.ReaderAt, size int64) (tensors []Tensor, _ error) {
+	entries, _, err := ReadEntries(file, size)
+	for _, e := range entries {
+		if e.From < e.To {
+			tensors = append(tensors, Tensor{Identity{e.Name, e.Dtype, fmt.Sprint(e.Shape)}, e.From, e.To})
+		}
+	}
+	return tensors, err
+}
+
+// ReadEntries lists all the tensors of a file of the given size in the file's order, and returns the texts of its metadata. It
+// refuses tensors that overlap or lie outside the file.
+func ReadEntries(file io.ReaderAt, size int64) (all []Entry, metadata map[string]string, _ error) {
 	header, err := readHeader(file, size)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	entries := map[string][]byte{} // of two tensors with one name, the later counts
-	err = eachTensor(header, func(name string, entry []byte) error {
+	err = jsonobj.EachMember(header, func(name string, entry []byte) error {
 		entries[name] = entry
 		return nil
 	})
 	if err != nil || !json.Valid(header) {
-		return nil, errors.New("the safetensors header is not a JSON object")
+		return nil, nil, errors.New("the safetensors header is not a JSON object")
 	}
+	_ = json.Unmarshal(entries[metadataKey], &metadata) // There may be none, and the tensors are of use whatever it is.
+	delete(entries, metadataKey)
 	start := int64(LengthSize + len(header))
 	for name, entry := range entries {
 		var e struct {
@@ -45,19 +68,21 @@ func ReadTensors(file io.ReaderAt, size int64) (tensors []Tensor, _ error) {
 			Offsets [2]int64 `json:"data_offsets"`
 		}
 		if json.Unmarshal(entry, &e) != nil || e.Offsets[0] < 0 || e.Offsets[0] > e.Offsets[1] || e.Offsets[1] > size-start {
-			return nil, fmt.Errorf("the tensor %.100q does not lie in its file", name)
+			return nil, nil, fmt.Errorf("the tensor %.100q does not lie in its file", name)
 		}
-		if e.Offsets[0] < e.Offsets[1] {
-			tensors = append(tensors, Tensor{Identity{name, e.Dtype, fmt.Sprint(e.Shape)}, start + e.Offsets[0], start + e.Offsets[1]})
-		}
+		all = append(all, Entry{name, e.Dtype, e.Shape, start + e.Offsets[0], start + e.Offsets[1]})
 	}
-	slices.SortFunc(tensors, func(a, b Tensor) int { return cmp.Compare(a.From, b.From) })
-	for i := 1; i < len(tensors); i++ {
-		if tensors[i].From < tensors[i-1].To {
-			return nil, fmt.Errorf("the tensor %.100q overlaps another", tensors[i].Name)
+	slices.SortFunc(all, func(a, b Entry) int { return cmp.Compare(a.From, b.From) })
+	end := start
+	for _, e := range all {
+		if e.From == e.To {
+			continue
+		} else if e.From < end {
+			return nil, nil, fmt.Errorf("the tensor %.100q overlaps another", e.Name)
 		}
+		end = e.To
 	}
-	return tensors, nil
+	return all, metadata, nil
 }
 
 func readHeader(file io.ReaderAt, size int64) ([]byte, error) {

@@ -1,0 +1,5 @@
+//go:build !linux
+
+package linux
+
+func PeerUser(int) (int, error) { return -1, Require() }

@@ -1,0 +1,163 @@
+"""An update, and putting it into a model. internal/client/follow/weights/update.go says what it is made of."""
+
+import contextlib
+import math
+import mmap
+import os
+from collections.abc import Callable, Iterator, Mapping
+from typing import Any, NamedTuple
+
+import torch
+
+from ._dtypes import DTYPES
+from ._errors import GranaryError, TensorError
+
+# Elements are moved as integers of their width, since torch can scatter few of its other types.
+_BITS = {1: torch.uint8, 2: torch.int16, 4: torch.int32, 8: torch.int64}
+_POPULATE_READ = 22  # Linux's MADV_POPULATE_READ
+
+
+class _Change(NamedTuple):
+    dtype: torch.dtype
+    shape: torch.Size
+    indices: torch.Tensor | None
+    bits: torch.Tensor  # flat
+    is_lent: bool
+
+
+class Update:
+    """All that has changed since the last update that was applied. It can be used until the Follower is asked for the next.
+
+    The first has every tensor. So has one in which any tensor's name, shape or type has changed.
+    """
+
+    commit: str
+    step: int | None
+    """The number after "step" in the commit's title, if there is one."""
+    shapes: dict[str, torch.Size]
+    """The whole shape of each tensor that has changed."""
+
+    def __init__(self, message: Mapping[str, Any], descriptors: list[int], say: Callable[..., None], borrow: Callable[[], bool]) -> None:
+        self.commit, self.step = message["commit"], int(message["step"]) if message["step"] else None
+        self._say, self._borrow = say, borrow
+        self._is_lent: bool = message["lent"]
+        self._is_applied = False
+        self._aliases: dict[str, str] = message["aliases"]
+        files = _map_all(descriptors)
+        changes = {change["name"]: _read_change(change, files[change["file"]]) for change in message["changes"]}
+        self._changes: dict[str, _Change] | None = changes
+        self.shapes = {name: change.shape for name, change in changes.items()}
+
+    def __repr__(self) -> str:
+        return f"Update(commit={self.commit!r}, step={self.step})"
+
+    def apply(self, model: torch.nn.Module | Mapping[str, torch.Tensor]) -> None:
+        """Changes the model's tensors where they are. If one is missing, or has another shape or type, it raises TensorError and changes none."""
+        targets = model.state_dict() if isinstance(model, torch.nn.Module) else model
+        with self._in_use() as changes:
+            try:
+                pairs = self._match(changes, targets)
+            except TensorError as refusal:
+                self._say(do="refused", why=str(refusal))
+                raise
+            with torch.inference_mode():
+                for target, change in pairs:
+                    _put(target, change)
+            for device in {target.device for target, _ in pairs if target.is_cuda}:
+                torch.cuda.synchronize(device)
+
+    def changes(self) -> Iterator[tuple[str, torch.Tensor | None, torch.Tensor]]:
+        """Yields (name, indices, values) on the CPU. The update counts as applied once all have been taken.
+
+        The indices are distinct and rising, and are into the flattened tensor. If they are None, the values are the whole tensor.
+        """
+        with self._in_use() as changes:
+            for name, change in changes.items():
+                values = (change.bits.clone() if change.is_lent else change.bits).view(change.dtype)
+                yield name, change.indices, values.view(change.shape) if change.indices is None else values
+                self._current()  # The loan may have ended meanwhile.
+
+    def _current(self) -> dict[str, _Change]:
+        if self._changes is None:
+            raise GranaryError(f"The update to commit {self.commit} is out of date: its Follower has been asked for the next, or closed.")
+        return self._changes
+
+    @contextlib.contextmanager
+    def _in_use(self) -> Iterator[dict[str, _Change]]:
+        changes = self._current()
+        if self._is_applied and self._is_lent and not self._borrow():
+            raise GranaryError(f"The update to commit {self.commit} has been applied, and its tensors have since been overwritten by a later commit's.")
+        self._is_applied = False
+        yield changes
+        self._current()
+        self._is_applied = True
+        self._say(do="applied")
+
+    def _retire(self) -> None:
+        self._changes = None
+
+    def _match(self, changes: Mapping[str, _Change], targets: Mapping[str, torch.Tensor]) -> list[tuple[torch.Tensor, _Change]]:
+        """Pairs each change with the tensors that have its name, or a name that is tied to that."""
+        names = {name: [name] for name in changes}
+        for alias, name in self._aliases.items():
+            names.get(name, []).append(alias)
+        pairs = []
+        for name, change in changes.items():
+            found = {known: targets[known] for known in names[name] if known in targets}
+            if not found:
+                raise TensorError(f"Commit {self.commit[:12]} has the tensor {name!r}, and the model does not.")
+            for known, target in found.items():
+                _check_fit(known, target, change)
+            distinct = {(target.device, target.data_ptr(), target.stride()): target for target in found.values()}
+            pairs += [(target, change) for target in distinct.values()]
+        return pairs
+
+
+def _map_all(descriptors: list[int]) -> list[mmap.mmap]:
+    """Closes the descriptors. Writing to a mapping changes only this process's view."""
+    try:
+        files = [mmap.mmap(descriptor, 0, access=mmap.ACCESS_COPY) for descriptor in descriptors]
+    finally:
+        for descriptor in descriptors:
+            os.close(descriptor)
+    with contextlib.suppress(OSError):  # This only keeps page faults out of the pause.
+        files[0].madvise(_POPULATE_READ)
+    return files
+
+
+def _read_change(change: Mapping[str, Any], file: mmap.mmap) -> _Change:
+    name, dtype, shape, indices = change["name"], DTYPES.get(change["dtype"]), change["shape"], change["indices"]
+    if dtype is None:
+        raise TensorError(f"The tensor {name!r} has the type {change['dtype']}, which this torch lacks.")
+    if change["dtype"] == "F4" and shape:
+        shape = [*shape[:-1], shape[-1] // 2]
+    count = indices["count"] if indices else math.prod(shape)
+    if count * dtype.itemsize != change["size"] or min(shape, default=0) < 0:
+        raise TensorError(f"The bytes of the tensor {name!r} do not fit its shape and type.")
+    bits = _view(file, change["offset"], count, dtype.itemsize)
+    return _Change(dtype, torch.Size(shape), _view(file, indices["offset"], count, indices["width"]) if indices else None, bits, change["file"] > 0)
+
+
+def _view(file: mmap.mmap, offset: int, count: int, width: int) -> torch.Tensor:
+    return torch.frombuffer(file, dtype=_BITS[width], count=count, offset=offset) if count else torch.empty(0, dtype=_BITS[width])
+
+
+def _check_fit(name: str, target: torch.Tensor, change: _Change) -> None:
+    if not isinstance(target, torch.Tensor) or type(target.data) is not torch.Tensor or target.is_meta or target.layout != torch.strided:
+        raise TensorError(f"The model's {name!r} is not a plain tensor in memory. Use changes() for one that is sharded or packed.")
+    if target.shape != change.shape or target.dtype != change.dtype:
+        raise TensorError(f"The tensor {name!r} is {change.dtype} {list(change.shape)} in the commit, and {target.dtype} {list(target.shape)} in the model.")
+    if target.is_conj() or target.is_neg() or any(stride == 0 and length > 1 for stride, length in zip(target.stride(), target.shape, strict=True)):
+        raise TensorError(f"The model's {name!r} is a view that cannot be written to.")
+
+
+def _put(target: torch.Tensor, change: _Change) -> None:
+    bits = target.detach().view(change.bits.dtype)
+    if change.indices is None:
+        bits.copy_(change.bits.view(change.shape))
+        return
+    indices, values = change.indices.to(target.device).long(), change.bits.to(target.device)
+    if torch.are_deterministic_algorithms_enabled():  # put_ is quicker, but cannot know that the indices are distinct.
+        bits.index_put_(torch.unravel_index(indices, change.shape), values)
+    else:
+        bits.put_(indices, values)
