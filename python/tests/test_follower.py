@@ -1,5 +1,7 @@
 """What a Follower hands over, and what that does to a model."""
 
+from itertools import pairwise
+
 import pytest
 import torch
 from following import Trainer, assert_same, bits, blank, eventually, paused, shared_memory, stepped, update_to, weights
@@ -29,7 +31,7 @@ def assert_has_only(update, *versions):
     """The update must have just the elements that have changed from any of the versions to the next."""
     changes = {name: (indices, values) for name, indices, values in update.changes()}
     for name, now in versions[-1].items():
-        differs = torch.stack([bits(a[name]) != bits(b[name]) for a, b in zip(versions, versions[1:], strict=False)]).any(0).flatten()
+        differs = torch.stack([bits(a[name]) != bits(b[name]) for a, b in pairwise(versions)]).any(0).flatten()
         if not differs.any():
             assert name not in changes
             continue

@@ -100,12 +100,13 @@ def test_a_process_that_sits_on_an_update_keeps_it_and_holds_nobody_up(trainer):
         eventually(lambda: len(shared_memory(slow.pid)) == 3 and not shared_memory(slow.pid, "update"))
 
 
-def test_closing_ends_the_loop_of_another_thread(trainer):
+def test_closing_ends_the_loop_of_another_thread_and_no_other_process(trainer):
     trainer.push(weights())
-    with granary.Follower(trainer.repo) as follower:
+    with granary.Follower(trainer.repo) as follower, granary.Follower(trainer.repo) as other:
         next(follower)
         threading.Timer(0.1, follower.close).start()
         assert list(follower) == []
+        assert other.poll(PATIENCE)
 
 
 def test_a_release_counts_a_machine_once_all_its_processes_have_applied(cluster, trainer):
@@ -143,5 +144,5 @@ def test_a_server_that_exits_over_a_misfit_fails_the_release(cluster, trainer):
         next(follower).apply(model)
         cluster.run("release", trainer.repo, "prod", commits[1])
         next(follower).apply(model)
-    done = subprocess.run([PROGRAM, "release", trainer.repo, "prod", commits[1], "--wait"], capture_output=True, text=True, timeout=PATIENCE)
+    done = subprocess.run([PROGRAM, "release", trainer.repo, "prod", commits[1], "--wait"], capture_output=True, text=True, timeout=PATIENCE, check=False)
     assert done.returncode == 1 and "'norm'" in done.stdout + done.stderr

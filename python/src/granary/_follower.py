@@ -7,8 +7,11 @@ import select
 import socket
 import threading
 import time
+import weakref
 from collections.abc import Iterator
 from typing import Any
+
+from typing_extensions import Self
 
 from ._errors import GranaryError, ProcessDied
 from ._process import Channel, Process
@@ -19,6 +22,12 @@ _log = logging.getLogger("granary")
 
 
 class _SharedProcess(Process):
+    """A program that other processes may come to need, and that is therefore never killed."""
+
+    def _died(self) -> ProcessDied:
+        self._logger.join(1)
+        return Channel._died(self) if self._logger.is_alive() else super()._died()
+
     def let_go(self) -> None:
         """Leaves the program running for other processes, and collects it whenever it ends."""
         threading.Thread(target=self._child.wait, name="granary follower", daemon=True).start()
@@ -44,14 +53,15 @@ class Follower:
             self.pid: int = self._receive()["pid"]
             """That of the granary process that follows."""
         except BaseException:
-            self._process.close()
+            self.close()
             raise
         if self._descriptors:  # Another process follows already.
             self._process.close()
             self._channel = Channel(socket.socket(fileno=self._descriptors.pop()))
             self._channel.socket.setblocking(True)
+        weakref.finalize(self, self._channel.socket.close)  # A release would wait for one that has been forgotten.
 
-    def __enter__(self) -> "Follower":
+    def __enter__(self) -> Self:
         return self
 
     def __exit__(self, *_: object) -> None:

@@ -54,41 +54,43 @@ class Update:
     def apply(self, model: torch.nn.Module | Mapping[str, torch.Tensor]) -> None:
         """Changes the model's tensors where they are. If one is missing, or has another shape or type, it raises TensorError and changes none."""
         targets = model.state_dict() if isinstance(model, torch.nn.Module) else model
-        with self._in_use() as changes:
-            try:
-                pairs = self._match(changes, targets)
-            except TensorError as refusal:
-                self._say(do="refused", why=str(refusal))
-                raise
-            with torch.inference_mode():
-                for target, change in pairs:
-                    _put(target, change)
-            for device in {target.device for target, _ in pairs if target.is_cuda}:
-                torch.cuda.synchronize(device)
+        try:
+            pairs = self._match(self._hold(), targets)
+        except TensorError as refusal:
+            self._say(do="refused", why=str(refusal))
+            raise
+        with torch.inference_mode():
+            for target, change in pairs:
+                _put(target, change)
+        for device in {target.device for target, _ in pairs if target.is_cuda}:
+            torch.cuda.synchronize(device)
+        self._finish()
 
     def changes(self) -> Iterator[tuple[str, torch.Tensor | None, torch.Tensor]]:
         """Yields (name, indices, values) on the CPU. The update counts as applied once all have been taken.
 
         The indices are distinct and rising, and are into the flattened tensor. If they are None, the values are the whole tensor.
         """
-        with self._in_use() as changes:
-            for name, change in changes.items():
-                values = (change.bits.clone() if change.is_lent else change.bits).view(change.dtype)
-                yield name, change.indices, values.view(change.shape) if change.indices is None else values
-                self._current()  # The loan may have ended meanwhile.
+        for name, change in self._hold().items():
+            self._hold()  # The caller may have done anything since the last.
+            values = (change.bits.clone() if change.is_lent else change.bits).view(change.dtype)
+            yield name, change.indices, values.view(change.shape) if change.indices is None else values
+        self._finish()
 
     def _current(self) -> dict[str, _Change]:
         if self._changes is None:
             raise GranaryError(f"The update to commit {self.commit} is out of date: its Follower has been asked for the next, or closed.")
         return self._changes
 
-    @contextlib.contextmanager
-    def _in_use(self) -> Iterator[dict[str, _Change]]:
+    def _hold(self) -> dict[str, _Change]:
+        """Returns the changes. Those that are lent from the follower's own copy stay as they are until _finish."""
         changes = self._current()
         if self._is_applied and self._is_lent and not self._borrow():
             raise GranaryError(f"The update to commit {self.commit} has been applied, and its tensors have since been overwritten by a later commit's.")
         self._is_applied = False
-        yield changes
+        return changes
+
+    def _finish(self) -> None:
         self._current()
         self._is_applied = True
         self._say(do="applied")

@@ -73,7 +73,8 @@ func (s *Set) add(page int64, members []uint16) {
 	}
 	had := s.pages[page]
 	s.pages[page] = merge(had, members)
-	if s.count += int64(len(s.pages[page]) - len(had)); s.count > s.elements/wholeShare {
+	s.count += int64(len(s.pages[page]) - len(had))
+	if s.count > s.elements/wholeShare {
 		*s = All()
 	}
 }

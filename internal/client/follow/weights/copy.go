@@ -216,7 +216,8 @@ func (c *Copy) Publish(_ context.Context, rev folder.Revision, targets []folder.
 		b.add(changed)
 	}
 	c.adopt(targets)
-	if c.live, c.isReady = next, false; rev.Prepared != c.prepared.commit {
+	c.live, c.isReady = next, false
+	if rev.Prepared != c.prepared.commit {
 		c.prepared.targets = nil
 	}
 	c.tidy()

@@ -50,7 +50,8 @@ func (f *file) mapAll(size int64) (err error) {
 
 // drop frees the file, as soon as it is on no loan.
 func (f *file) drop() {
-	if f.isDropped = true; f.loans == 0 {
+	f.isDropped = true
+	if f.loans == 0 {
 		_ = unix.Munmap(f.bytes) // It fails only if there is no mapping.
 		f.bytes, f.log = nil, nil
 		f.Close()
@@ -58,7 +59,8 @@ func (f *file) drop() {
 }
 
 func (f *file) endLoan() {
-	if f.loans--; f.isDropped {
+	f.loans--
+	if f.isDropped {
 		f.drop()
 	}
 }

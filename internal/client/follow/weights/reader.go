@@ -29,7 +29,8 @@ type sharedUpdate struct {
 
 // leave frees the update with its last user, by when it has been written. The caller has locked mu.
 func (s *sharedUpdate) leave() {
-	if s.users--; s.users == 0 {
+	s.users--
+	if s.users == 0 {
 		u, _ := s.get()
 		u.close()
 	}
@@ -120,7 +121,8 @@ func (r *Reader) Next(ctx context.Context, send func(*Update) error) error {
 		err = send(u)
 	}
 	r.change(func() {
-		if shared.leave(); err != nil || !u.IsLent {
+		shared.leave()
+		if err != nil || !u.IsLent {
 			r.endLoan()
 		}
 	})
