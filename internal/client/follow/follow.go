@@ -68,8 +68,8 @@ func (f *Follower) Run(ctx context.Context, first *channel.Channel, m *Meeting) 
 			c.Close()
 		}
 	})
-	err := f.puller.Follow(ctx, func(r pull.Result) error {
-		f.copy.Announce(r.Step)
+	err := f.puller.Follow(ctx, func(pull.Result) error {
+		f.copy.Announce("")
 		return nil
 	})
 	m.Close()
