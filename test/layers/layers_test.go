@@ -35,7 +35,7 @@ func TestImportsPointDownTheTable(t *testing.T) {
 				return err
 			}
 			pkg, _ := build.ImportDir(dir, 0)
-			if len(pkg.GoFiles) == 0 || strings.HasSuffix(dir, "test") {
+			if len(pkg.GoFiles) == 0 || strings.HasSuffix(dir, "test") && rank(dir) < 0 {
 				return nil
 			}
 			found++
