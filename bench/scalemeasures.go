@@ -208,6 +208,18 @@ func (e *record) patch() (bytes float64) {
 	return bytes
 }
 
+// mostIntoASite is the most bytes that the servers of one site took from the hub.
+func (r *scaleRun) mostIntoASite(e *record) (most float64) {
+	bySite := map[string]float64{}
+	for _, i := range r.of("server") {
+		if w, site := e.Work[i], r.machines[i].Site; w != nil {
+			bySite[site] += w.Bytes.Hub
+			most = max(most, bySite[site])
+		}
+	}
+	return most
+}
+
 // leader lists the place that led when the episode began, if any did.
 func (e *record) leader() []int {
 	if i := slices.IndexFunc(e.Accounts, func(a *account) bool { return a.Leads }); i >= 0 {
@@ -241,6 +253,8 @@ func (r *scaleRun) figuresOf(e *record) map[string]float64 {
 	return map[string]float64{
 		"bundle_s": bundles.median(""), "bundle_p99_s": bundles.quantile("", 0.99),
 		"step_s": step, "push_s": commit, "pull_s": switched - commit,
+		"pull_over_limit_x":    (switched - commit) / (r.limit.roundTrips + largest(r.limit.pull)),
+		"site_copies_x":        r.mostIntoASite(e) / e.patch(),
 		"commands_per_gb":      commands / r.gb,
 		"calls_per_gb":         max(controls.Metrics.sum(catalogCalls)-commands, 0) / r.gb,
 		"bundles_per_pack":     r.bundles / controls.Metrics.sum(catalogCalls, "RecordPack"),

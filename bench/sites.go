@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
@@ -22,14 +23,17 @@ import (
 // sitesCmd ships a checkpoint and its steps to followers in several sites, each behind a link of its own, and counts what
 // crosses the links. One copy is what a follower takes that is alone in its site.
 type sitesCmd struct {
-	Away     []time.Duration `default:"40ms,80ms,150ms" help:"The round trip on each site's link."`
-	Servers  int             `default:"16" help:"Followers in each site."`
-	RackSize int             `default:"8" help:"Followers in each rack."`
-	Link     size            `default:"25MB" help:"Bytes a second on each link."`
-	Steps    int             `default:"3" help:"Steps that every site takes. The last site is then cut off for two more."`
-	Pause    time.Duration   `default:"5s" help:"The time between two steps."`
-	Data     dataFlags       `embed:"" set:"size=256MB"`
-	Target   targetFlags     `embed:""`
+	Away     []time.Duration   `default:"40ms,80ms,150ms" help:"The round trip on each site's link."`
+	Servers  int               `default:"16" help:"Followers in each site."`
+	RackSize int               `default:"8" help:"Followers in each rack."`
+	Link     size              `default:"25MB" help:"Bytes a second on each link."`
+	Steps    int               `default:"3" help:"Steps that every site takes. The last site is then cut off for two more."`
+	Pause    time.Duration     `default:"5s" help:"The time between two steps."`
+	Churn    int               `placeholder:"STEPS" help:"In place of the cut: this many steps in which a follower of each site freezes or dies, and another joins. Then one joins in mid-run, and a site is lost."`
+	Beat     time.Duration     `default:"1s" help:"The time between two steps while that one joins."`
+	Change   checkpoint.Change `default:"step" enum:"small-step,step,trained,tuned,dense" help:"What each step changes: ${enum}."`
+	Data     dataFlags         `embed:"" set:"size=256MB"`
+	Target   targetFlags       `embed:""`
 }
 
 // site is some followers behind one link.
@@ -48,15 +52,18 @@ type sitesRun struct {
 	hub     *target
 	trainer *stepTrainer
 	saved   *folder
+	commit  string // of saved
 	sites   []*site
+	rng     *rand.Rand
 }
 
 func (c *sitesCmd) Run(ctx context.Context, out *figures) error {
-	first := c.Data.checkpoint(c.Data.random(out)).Numbered()
+	rng := c.Data.random(out)
+	first := c.Data.checkpoint(rng).Numbered()
 	return c.Target.with(func(hub *target) error {
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
-		r := &sitesRun{sitesCmd: c, hub: hub, trainer: newStepTrainer(hub, "granary", hub.endpoint(0), 1)}
+		r := &sitesRun{sitesCmd: c, hub: hub, rng: rng, trainer: newStepTrainer(hub, "granary", hub.endpoint(0), 1)}
 		for i, away := range slices.Concat(c.Away[:1], c.Away) {
 			s, err := r.newSite(ctx, i, away)
 			if err != nil {
@@ -69,6 +76,10 @@ func (c *sitesCmd) Run(ctx context.Context, out *figures) error {
 			return err
 		}
 		r.print()
+		if c.Churn > 0 {
+			r.setChurnFigures(out)
+			return nil
+		}
 		for _, name := range []string{"whole_x", "step_x", "step_parts_x", "step_s", "after_cut_parts_x", "joiner_x"} {
 			out.set("worst_"+name, r.quantile(name, 1))
 		}
@@ -104,15 +115,21 @@ func (r *sitesRun) newSite(ctx context.Context, i int, away time.Duration) (_ *s
 }
 
 func (r *sitesRun) addFollower(ctx context.Context, s *site) error {
+	f, err := r.startFollower(ctx, s, len(s.servers))
+	if err == nil {
+		s.servers = append(s.servers, f)
+	}
+	return err
+}
+
+// startFollower starts the server that has this place in its site.
+func (r *sitesRun) startFollower(ctx context.Context, s *site, place int) (follower, error) {
 	client := r.hub.researcher(r.trainer.repo).client
 	client.Endpoint, client.Binary = s.link.url, r.hub.binary
 	dir := filepath.Join(client.Home, "model")
 	w, err := startWorker(client.PullCommand(ctx, r.trainer.repo, "--follow", "--json", "--local-dir", dir,
-		"--site", s.name, "--rack", fmt.Sprint(len(s.servers)/r.RackSize)))
-	if err == nil {
-		s.servers = append(s.servers, follower{worker: w, dir: dir})
-	}
-	return err
+		"--site", s.name, "--rack", fmt.Sprint(place/r.RackSize)))
+	return follower{worker: w, dir: dir}, err
 }
 
 func (r *sitesRun) measure(ctx context.Context, first *checkpoint.Checkpoint) (err error) {
@@ -130,6 +147,9 @@ func (r *sitesRun) measure(ctx context.Context, first *checkpoint.Checkpoint) (e
 		if err := r.step(ctx, r.sites); err != nil {
 			return err
 		}
+	}
+	if r.Churn > 0 {
+		return r.churn(ctx)
 	}
 	others, last := r.sites[:len(r.Away)], r.sites[len(r.Away)]
 	// The lone follower is cut off too, so that it shows what one copy of the two steps together is.
@@ -155,24 +175,35 @@ func (r *sitesRun) push(ctx context.Context, version *checkpoint.Checkpoint) (er
 		s.link.down.Store(0)
 		s.parts.Store(0)
 	}
-	_, err = r.trainer.push(ctx, r.saved)
+	done, err := r.trainer.push(ctx, r.saved)
+	r.commit = done.Commit
 	return err
 }
 
-func (r *sitesRun) step(ctx context.Context, reached []*site) error {
+func (r *sitesRun) pushNext(ctx context.Context) error {
 	old := r.saved
-	if err := errors.Join(clock.Sleep(ctx, r.Pause), r.push(ctx, old.Next(checkpoint.Step))); err != nil {
+	return errors.Join(r.push(ctx, old.Next(r.Change)), old.remove())
+}
+
+func (r *sitesRun) step(ctx context.Context, reached []*site) error {
+	if err := errors.Join(clock.Sleep(ctx, r.Pause), r.pushNext(ctx)); err != nil {
 		return err
 	}
-	return errors.Join(r.await("step", reached), old.remove())
+	return r.await("step", reached)
 }
 
 // await waits for the sites to have the saved version. If the lone follower's is among them, it notes the others' copies.
 func (r *sitesRun) await(kind string, sites []*site) (err error) {
 	began := time.Now()
 	for _, s := range sites {
-		if _, err := s.servers.await(); err != nil {
+		pulls, err := s.servers.awaitCommit(r.commit)
+		if err != nil {
 			return err
+		}
+		for _, p := range pulls {
+			if kind == "step" && s != r.sites[0] {
+				r.add("calm_pull_s", p.Seconds.Switched)
+			}
 		}
 	}
 	r.add(kind+"_s", time.Since(began).Seconds())
@@ -194,11 +225,12 @@ func (r *sitesRun) join(ctx context.Context, s *site) error {
 	if err := errors.Join(clock.Sleep(ctx, 2*r.Pause), r.addFollower(ctx, s)); err != nil {
 		return err
 	}
-	joiner := s.servers[len(s.servers)-1:]
+	joiner, began := s.servers[len(s.servers)-1:], time.Now()
 	got, err := joiner.await()
 	if err != nil {
 		return err
 	}
+	r.add("join_s", time.Since(began).Seconds())
 	r.add("joiner_x", got.Hub/float64(r.saved.Size()))
 	return joiner.check(r.saved)
 }

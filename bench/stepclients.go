@@ -33,6 +33,7 @@ func newStepTrainer(hub *target, client, endpoint string, ranks int) *stepTraine
 // pushed is what a push took. The exported fields are from `granary push --json`, and the times among them are rank 0's.
 type pushed struct {
 	took, cpu float64
+	Commit    string
 	Bytes     struct{ Sent float64 }
 	Seconds   map[string]float64
 }
@@ -58,7 +59,7 @@ func (t *stepTrainer) push(ctx context.Context, f *folder) (pushed, error) {
 			return json.Unmarshal([]byte(text), &ranks[rank])
 		})
 	})
-	all := pushed{took: took, Seconds: ranks[0].Seconds}
+	all := pushed{took: took, Commit: ranks[0].Commit, Seconds: ranks[0].Seconds}
 	for _, rank := range ranks {
 		all.cpu, all.Bytes.Sent = all.cpu+rank.cpu, all.Bytes.Sent+rank.Bytes.Sent
 	}
