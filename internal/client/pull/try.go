@@ -108,7 +108,7 @@ func (p *Puller) tryOnce(ctx context.Context, j job, before int64, times *timeli
 
 // makeRoom reports whether another try may find more room. A switch, which may be a rollback, matters more than a preparation.
 func (try *pullTry) makeRoom(ctx context.Context, bytes int64) bool {
-	return try.spares.GiveUp() || try.spools.GiveUp() || try.earlySpools.GiveUp() || try.folder.MakeRoom(ctx, try.rev, bytes, false) ||
+	return assemble.LetGo() || try.spares.GiveUp() || try.spools.GiveUp() || try.earlySpools.GiveUp() || try.folder.MakeRoom(ctx, try.rev, bytes, false) ||
 		try.job.giveUpPrepared != nil && try.job.giveUpPrepared() || try.folder.MakeRoom(ctx, try.rev, bytes, true)
 }
 

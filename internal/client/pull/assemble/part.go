@@ -136,11 +136,11 @@ func (p *part) chunkSizes(data []byte) (sizes []int32) {
 
 // load reads the part from its file.
 func (p *part) load(data []byte) error {
-	f, err := p.file.open()
+	f, done, err := p.file.source()
 	if err != nil {
 		return err
 	}
-	defer f.Close()
+	defer done()
 	for _, place := range p.places {
 		if _, err := f.ReadAt(p.within(data, place.Run), place.Offset); err != nil {
 			return err

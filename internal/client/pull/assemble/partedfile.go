@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"sync"
+	"sync/atomic"
 
 	"granary/internal/client/hubcall"
 	"granary/internal/format/recipe"
@@ -21,6 +22,7 @@ type file struct {
 	// writing lets one goroutine write to the file at a time. The kernel allows no more either, but would make the
 	// others spin and not sleep.
 	writing sync.Mutex
+	held    atomic.Pointer[os.File] // see Set.keep
 }
 
 func newFile(s *Set, target *File, r recipe.Recipe) (*file, error) {

@@ -203,6 +203,7 @@ func (s *Set) Wanted() (wanted []int) {
 }
 
 func (s *Set) Read(i int, w io.Writer) error {
+	s.keep()
 	p := s.parts[i]
 	room, release := pool.Bytes(int64(s.Size(i)))
 	defer release()

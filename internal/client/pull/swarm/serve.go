@@ -113,10 +113,24 @@ func (s *session) servePart(w http.ResponseWriter, r *http.Request) {
 	// If this fails, so does the write below.
 	_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(writeTime))
 	out := &startedWriter{Writer: w}
-	if err := s.set.Read(i, out); err != nil && out.started {
+	err = s.set.Read(i, out)
+	s.served(err == nil || out.started)
+	if err != nil && out.started {
 		panic(http.ErrAbortHandler)
 	} else if err != nil {
 		http.NotFound(w, r)
+	}
+}
+
+// served notes a request for a part. A follower that has moved on serves the old set for as long as peers take it, since a cold pull
+// may outlast many steps. Once it cannot read the set, it leaves the swarm, so that its peers are given other sources and its stripes.
+func (s *session) served(couldRead bool) {
+	switch since := s.released.Load(); {
+	case since == nil || s.node.cfg.Fleet == "":
+	case couldRead:
+		s.released.CompareAndSwap(since, new(time.Now()))
+	default:
+		s.stop(nil)
 	}
 }
 
