@@ -37,6 +37,8 @@ type follower struct {
 	reportIsOld bool
 	// isOvertaken says that the last pull was given up for a later release.
 	isOvertaken bool
+	// hasCaughtUp says that it has had the latest commit at least once.
+	hasCaughtUp bool
 	// drafted is the commit that the folder may have drafts of, since it is to be prepared, or its pull has failed.
 	drafted string
 
@@ -107,7 +109,8 @@ func (f *follower) hold() {
 		}
 	}
 	if f.Hold != nil {
-		f.Hold(sets, f.live != nil && f.pullRetry.failures == 0)
+		f.hasCaughtUp = f.hasCaughtUp || f.live.is(f.watch.latest().head.Commit)
+		f.Hold(sets, f.hasCaughtUp && f.live != nil && f.pullRetry.failures == 0)
 	}
 }
 

@@ -107,10 +107,17 @@ type Source struct {
 	Outside bool           `json:"outside,omitempty"` // it is in another rack
 }
 
+// Ward is a server of the same rack whose duties another does while it is silent. It is among that one's sources.
+type Ward struct {
+	Key Key `json:"key"`
+	Duties
+}
+
 // Orders are the tracker's answer to a Report.
 type Orders struct {
 	Duties
 	Sources   []Source      `json:"sources,omitempty"`
+	Wards     []Ward        `json:"wards,omitempty"`     // it covers for each only if those before it are silent too
 	Needy     int           `json:"needy,omitempty"`     // how many servers of the swarm are not done
 	Expected  bool          `json:"expected,omitempty"`  // more servers are likely to join
 	Gathering bool          `json:"gathering,omitempty"` // servers that have duties are still arriving, so Sources will soon be out of date

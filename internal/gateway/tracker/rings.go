@@ -54,6 +54,12 @@ func (rs rings[T]) remove(name []byte, item T) {
 
 func (rs rings[T]) empty() bool { return len(rs[0]) == 0 }
 
+// before returns the item that comes just before the one with that name in ring n.
+func (rs rings[T]) before(name []byte, n int) T {
+	ring := rs[n]
+	return ring[(search(ring, position(name, n))+len(ring)-1)%len(ring)].item
+}
+
 // from yields up to lookAhead items of ring n, starting at the position of name. If an item has that name, it comes
 // first.
 func (rs rings[T]) from(name []byte, n int) iter.Seq[T] {

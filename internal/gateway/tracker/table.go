@@ -27,6 +27,8 @@ const (
 	longestIdleGap   = 30 * time.Second
 	// lateBy is how long after its announce was due a member is forgotten.
 	lateBy = 5 * time.Second
+	// excusedFor is how long after that it is still believed to be waiting for the hub.
+	excusedFor = time.Second
 )
 
 // ErrFull refuses a new member, which then goes to another gateway's table, or else fetches from the hub.
@@ -84,6 +86,7 @@ type member struct {
 	rack            string
 	joined, expires time.Time
 	done            bool
+	follows         bool // this swarm is its fleet, or one that it began with its fleet's orders
 	waiting         peering.Stripes
 	using, avoid    []*member
 	votes           int // how many members use it as a source, minus how many avoid it
@@ -116,7 +119,8 @@ func (t *Table) Announce(now time.Time, v Visit) (peering.Orders, error) {
 		orders.Duties = s.duties(now, m, v.Report)
 	}
 	if !m.done {
-		orders.Sources = s.sources(m, orders.Import, v.Local)
+		orders.Wards = s.wards(m, v.Local)
+		orders.Sources = s.sources(m, orders.Import, orders.Wards, v.Local)
 	}
 	orders.Again = s.gap(now, m, v.Report.Idle, orders.Import != 0)
 	m.expires = now.Add(orders.Again + lateBy)
@@ -156,7 +160,7 @@ func (t *Table) add(now time.Time, v Visit) *swarm {
 	if v.Report.Inherited && now.Before(s.handoverEnds) {
 		s.handoverEnds = now.Add(min(gatherGap, handover-now.Sub(s.began)))
 	}
-	m := &member{key: v.Key, user: v.User, addr: v.Addr, rack: v.Rack, joined: now}
+	m := &member{key: v.Key, user: v.User, addr: v.Addr, rack: v.Rack, joined: now, follows: v.Report.Inherited || v.Report.Idle}
 	s.members[m.key] = m
 	s.needy++
 	t.members++
@@ -204,7 +208,7 @@ func (t *Table) charge(user catalog.UserID, entries int) {
 	}
 }
 
-// sweep forgets members that have stopped announcing.
+// sweep forgets members that have stopped announcing, and first their excuses.
 func (t *Table) sweep(now time.Time) {
 	if now.Sub(t.swept) < time.Second {
 		return
@@ -214,6 +218,8 @@ func (t *Table) sweep(now time.Time) {
 		for _, m := range s.members {
 			if now.After(m.expires) {
 				t.remove(id, m)
+			} else if now.After(m.expires.Add(excusedFor - lateBy)) {
+				m.waiting = 0
 			}
 		}
 	}

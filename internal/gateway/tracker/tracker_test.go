@@ -215,3 +215,46 @@ func TestServersThatOneGatewayHasNoRoomForFindPeersOnTheNext(t *testing.T) {
 		t.Errorf("%d servers got no source, and only the first on each gateway should", alone)
 	}
 }
+
+func TestEachFollowerWithDutiesHasOneDeputy(t *testing.T) {
+	var table Table
+	orders := map[peering.Key]peering.Orders{}
+	for range 3 {
+		for i := range 100 {
+			v := visit(i)
+			v.Rack, v.Report.Idle = fmt.Sprint(i%4), true
+			orders[v.Key] = announce(t, &table, 0, v)
+		}
+	}
+	deputies := map[peering.Key]int{}
+	for _, o := range orders {
+		for n, w := range o.Wards {
+			if w.Duties != orders[w.Key].Duties || !slices.ContainsFunc(o.Sources, func(s peering.Source) bool { return s.Key == w.Key && !s.Outside }) {
+				t.Fatalf("a ward with %+v is listed with %+v, or is no source", orders[w.Key].Duties, w.Duties)
+			} else if n == 0 {
+				deputies[w.Key]++
+			}
+		}
+	}
+	for key, o := range orders {
+		if o.Import != 0 && deputies[key] != 1 {
+			t.Errorf("a follower with %+v has %d deputies", o.Duties, deputies[key])
+		}
+	}
+}
+
+// Its excuse used to last until it was forgotten, which kept all the others waiting for 6 s.
+func TestAServerThatFreezesWhileItWaitsForTheHubLosesItsStripes(t *testing.T) {
+	var table Table
+	frozen, starved := visit(0), visit(1)
+	announce(t, &table, 0, frozen)
+	announce(t, &table, 0, starved)
+	frozen.Report.Waiting = announce(t, &table, 0, frozen).Hub
+	starved.Report.Starved = announce(t, &table, 0, frozen).Hub
+	if got := announce(t, &table, 1100*time.Millisecond, starved).Hub; got&frozen.Report.Waiting != 0 {
+		t.Error("it has lost a stripe although it may be waiting")
+	}
+	if got := announce(t, &table, 2200*time.Millisecond, starved).Hub; got&frozen.Report.Waiting == 0 {
+		t.Error("it keeps its stripes")
+	}
+}

@@ -12,6 +12,9 @@ import (
 	"strings"
 	"time"
 
+	lru "github.com/hashicorp/golang-lru/v2"
+
+	"granary/internal/client/pull/swarm/plan"
 	"granary/internal/format/peering"
 	"granary/internal/must"
 )
@@ -29,7 +32,10 @@ const (
 //
 // Offers come by HTTP/2, so that a list can be left unfinished without closing its connection. Parts come by HTTP/1.1,
 // which costs less for each byte, and then never hold an offer up.
-type connections struct{ forOffers, forParts *http.Transport }
+type connections struct {
+	forOffers, forParts *http.Transport
+	roundTrips          *lru.Cache[peering.Key, time.Duration] // the least time that it has taken to connect to each source
+}
 
 var offersProtocols = []string{"h2", "http/1.1"}
 
@@ -38,10 +44,16 @@ func newConnections(n *Node) connections {
 		return &http.Transport{
 			DialTLSContext:    func(ctx context.Context, _, host string) (net.Conn, error) { return n.dial(ctx, host, protocols) },
 			ForceAttemptHTTP2: protocols != nil, HTTP2: &http.HTTP2Config{SendPingTimeout: idleTime / 2},
-			IdleConnTimeout: idleTime, MaxIdleConnsPerHost: 16, MaxResponseHeaderBytes: 4 << 10, DisableCompression: true,
+			IdleConnTimeout: idleTime, MaxIdleConnsPerHost: plan.MostAtOnce, MaxResponseHeaderBytes: 4 << 10, DisableCompression: true,
 		}
 	}
-	return connections{transport(offersProtocols), transport(nil)}
+	return connections{transport(offersProtocols), transport(nil), must.Get(lru.New[peering.Key, time.Duration](8 * peering.MaxListed))}
+}
+
+// roundTripTo returns 0 for a source that has not been called yet.
+func (c connections) roundTripTo(key peering.Key) time.Duration {
+	least, _ := c.roundTrips.Get(key)
+	return least
 }
 
 // urlOf puts both a source's key and its address where the host belongs, so that a connection is used again only for the
@@ -58,10 +70,13 @@ func (n *Node) dial(ctx context.Context, host string, protocols []string) (net.C
 	defer cancel()
 	dialing, cancel := context.WithTimeout(ctx, dialTime)
 	defer cancel()
+	began := time.Now()
 	plain, err := n.cfg.Dial(dialing, "tcp", addr)
 	if err != nil {
 		return nil, err
 	}
+	took := time.Since(began)
+	n.connections.roundTrips.Add(want, min(cmp.Or(n.connections.roundTripTo(want), took), took))
 	conn := tls.Client(plain, &tls.Config{
 		Certificates: []tls.Certificate{n.cert}, MinVersion: tls.VersionTLS13, NextProtos: protocols,
 		// No authority signs a peer's certificate. VerifyConnection checks its key instead, before any request is sent.
@@ -84,14 +99,15 @@ func (n *Node) dial(ctx context.Context, host string, protocols []string) (net.C
 func (c connections) greet(ctx context.Context, source peering.Source) error {
 	ctx, cancel := context.WithTimeout(ctx, dialTime)
 	defer cancel()
-	hello := func(over *http.Transport) error {
-		resp, err := over.RoundTrip(must.Get(http.NewRequestWithContext(ctx, http.MethodHead, urlOf(source)+helloPath, nil)))
-		if err != nil {
-			return err
-		}
-		return resp.Body.Close()
+	return cmp.Or(hello(ctx, c.forOffers, source), hello(ctx, c.forParts, source))
+}
+
+func hello(ctx context.Context, over *http.Transport, source peering.Source) error {
+	resp, err := over.RoundTrip(must.Get(http.NewRequestWithContext(ctx, http.MethodHead, urlOf(source)+helloPath, nil)))
+	if err != nil {
+		return err
 	}
-	return cmp.Or(hello(c.forOffers), hello(c.forParts))
+	return resp.Body.Close()
 }
 
 func (c connections) close() {

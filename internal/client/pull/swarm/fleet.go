@@ -125,8 +125,11 @@ func (f *fleet) inheritance() (_ peering.Orders, ok bool) {
 	if last == nil {
 		return peering.Orders{}, false
 	}
-	sources := slices.DeleteFunc(slices.Clone(last.Sources), func(s peering.Source) bool { return f.avoids(s.Key) })
-	return peering.Orders{Duties: last.Duties, Sources: sources}, true
+	// A ward is tried even if it is avoided, since that is how a plan finds out that it must cover for it.
+	sources := slices.DeleteFunc(slices.Clone(last.Sources), func(s peering.Source) bool {
+		return f.avoids(s.Key) && !slices.ContainsFunc(last.Wards, func(w peering.Ward) bool { return w.Key == s.Key })
+	})
+	return peering.Orders{Duties: last.Duties, Sources: sources, Wards: last.Wards}, true
 }
 
 // IsInLargeSite reports whether so many followers share this one's link to the hub that their recipes would take a good part of it.

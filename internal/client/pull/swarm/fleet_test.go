@@ -3,8 +3,10 @@ package swarm
 import (
 	"context"
 	"crypto/sha256"
+	"io"
 	"net"
 	"net/http"
+	"os"
 	"runtime"
 	"sync"
 	"sync/atomic"
@@ -121,4 +123,84 @@ func TestOnlyAFleetOfAHundredInASiteIsLarge(t *testing.T) {
 			}
 		}
 	})
+}
+
+// unreadable is a set whose files can be replaced.
+type unreadable struct {
+	testSet
+	isGone atomic.Bool
+}
+
+func (s *unreadable) Read(i int, w io.Writer) error {
+	if s.isGone.Load() {
+		return os.ErrNotExist
+	}
+	return s.testSet.Read(i, w)
+}
+
+func TestAFollowerServesAnOldSetWhileItIsTakenAndCanBeRead(t *testing.T) {
+	h, set := newHub(t), &unreadable{}
+	server, caller := h.nodeWith(Config{Dial: new(net.Dialer).DialContext, Fleet: "main", Linger: time.Hour}), h.node(0)
+	must.Get(server.Fetch(t.Context(), set))
+	server.Hold(nil, false)
+	s, ticket := server.session(set.ID()), peering.Ticket{Holder: caller.key, Issued: time.Now().UnixMilli()}.Sign(h.signer)
+	released := *s.released.Load()
+	must.Get(ask(server, caller, ticket, "/parts/0")).Body.Close()
+	for !s.released.Load().After(released) {
+		time.Sleep(time.Millisecond)
+	}
+	set.isGone.Store(true)
+	must.Get(ask(server, caller, ticket, "/parts/0")).Body.Close()
+	if s.ctx.Err() == nil {
+		t.Error("it stays in a swarm that it cannot serve")
+	}
+}
+
+// freezable is a listener whose connections can stop answering, as those of a frozen process do.
+type freezable struct {
+	net.Listener
+	frozen *sync.RWMutex
+}
+
+type freezableConn struct {
+	net.Conn
+	frozen *sync.RWMutex
+}
+
+func (l freezable) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
+	return freezableConn{conn, l.frozen}, err
+}
+
+func (c freezableConn) Write(b []byte) (int, error) {
+	c.frozen.RLock()
+	defer c.frozen.RUnlock()
+	return c.Conn.Write(b)
+}
+
+type stepSet struct{ testSet }
+
+func (*stepSet) EndServing()     {}
+func (*stepSet) IsEarlier() bool { return false }
+
+func TestAFollowerCoversForAFrozenOneWithoutTheTracker(t *testing.T) {
+	h, frozen := newHub(t), new(sync.RWMutex)
+	ward := h.nodeWith(Config{Dial: new(net.Dialer).DialContext, Fleet: "main", Listener: freezable{must.Get(net.Listen("tcp", "127.0.0.1:0")), frozen}})
+	ward.Hold(nil, true)
+	for ward.fleet.Load().orders.Load() == nil {
+		time.Sleep(time.Millisecond)
+	}
+	deputy := h.follower()
+	if orders := deputy.fleet.Load().orders.Load(); orders.Hub == peering.AllStripes || len(orders.Wards) != 1 {
+		t.Fatalf("its orders are %+v", orders)
+	}
+	frozen.Lock()
+	defer frozen.Unlock()
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	ctx, cancel := context.WithTimeout(t.Context(), announceTime/2)
+	defer cancel()
+	if got, err := deputy.Fetch(ctx, &stepSet{}); err != nil || got != fromHub {
+		t.Errorf("it received %+v: %v", got, err)
+	}
 }

@@ -173,7 +173,7 @@ func (s *session) period() time.Duration {
 	if s.isIdle() && len(s.awaitingCopy) == 0 {
 		return 5 * tick
 	}
-	return tick
+	return s.plan.Tick(time.Now()).Truncate(4 * time.Millisecond) // It seldom changes then, and each change restarts the ticker.
 }
 
 func (s *session) isIdle() bool { return s.node.cfg.Fleet != "" && s.plan.Done() }
@@ -191,6 +191,9 @@ func (s *session) lingered(now time.Time) bool {
 func (s *session) do(steps plan.Steps) {
 	for _, source := range steps.Watch {
 		s.watch(source)
+	}
+	for _, source := range steps.Probe {
+		s.probe(source)
 	}
 	for _, f := range steps.Start {
 		s.start(f)
@@ -252,9 +255,26 @@ func (s *session) say(message string) {
 func (s *session) watch(source *plan.Source) {
 	l := newLink(s, source.Source)
 	s.links[source] = l
+	source.RoundTrip = s.node.connections.roundTripTo(source.Key)
 	s.work.Go(func() {
-		l.watch(func(offered []int) { s.post(func(time.Time) { s.plan.Offered(source, offered) }) })
+		l.watch(func(offered []int) {
+			s.post(func(now time.Time) {
+				source.RoundTrip = s.node.connections.roundTripTo(source.Key)
+				s.plan.Offered(now, source, offered)
+			})
+		})
 		s.post(func(now time.Time) { s.plan.Lost(now, source) })
+	})
+}
+
+func (s *session) probe(source *plan.Source) {
+	l := s.links[source]
+	s.work.Go(func() {
+		if hello(l.ctx, s.node.connections.forOffers, source.Source) == nil {
+			s.post(func(now time.Time) { s.plan.Answered(now, source) })
+		} else {
+			s.post(func(now time.Time) { s.plan.Lost(now, source) })
+		}
 	})
 }
 
@@ -264,7 +284,7 @@ func (s *session) start(f *plan.Fetch) {
 	l := s.links[f.From]
 	s.work.Go(func() {
 		defer cancel()
-		outcome, err := s.get(ctx, f.Part, l)
+		outcome, err := s.get(ctx, f, l)
 		if err != nil {
 			s.stop(err)
 			return
@@ -283,7 +303,8 @@ func (s *session) start(f *plan.Fetch) {
 }
 
 // get fetches a part over a link, or from the hub if that is nil. An error ends the pull.
-func (s *session) get(ctx context.Context, part int, l *link) (plan.Outcome, error) {
+func (s *session) get(ctx context.Context, f *plan.Fetch, l *link) (plan.Outcome, error) {
+	part := f.Part
 	if l == nil {
 		received, err := s.set.FromHub(ctx, part)
 		s.hub.Add(received)
@@ -295,6 +316,7 @@ func (s *session) get(ctx context.Context, part int, l *link) (plan.Outcome, err
 	buffer := partBuffers.Get()
 	defer partBuffers.Put(buffer)
 	err := l.part(ctx, part, buffer)
+	f.Len = buffer.Len()
 	s.peers.Add(int64(buffer.Len()))
 	s.node.received.Add(int64(buffer.Len()))
 	switch {

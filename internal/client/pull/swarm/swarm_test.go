@@ -116,7 +116,10 @@ func (h *testHub) node(linger time.Duration) *Node {
 
 func (h *testHub) nodeWith(cfg Config) *Node {
 	hub := &hubcall.Client{Endpoint: h.URL, Token: func() string { return "" }, Type: "model", Repo: "a/b", HTTP: h.Client()}
-	cfg.Hub, cfg.Listener, cfg.Say = hub, must.Get(net.Listen("tcp", "127.0.0.1:0")), func(string) {}
+	cfg.Hub, cfg.Say = hub, func(string) {}
+	if cfg.Listener == nil {
+		cfg.Listener = must.Get(net.Listen("tcp", "127.0.0.1:0"))
+	}
 	n := New(cfg)
 	h.t.Cleanup(n.Close)
 	return n

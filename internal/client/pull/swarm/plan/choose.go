@@ -15,8 +15,15 @@ import (
 const SamePartAtOnce = 2
 
 const (
-	// peersAtOnce is enough requests to fill a link. More would make every hop slower.
+	// peersAtOnce is enough requests to fill a link to peers that are near. More would make every hop slower.
 	peersAtOnce = 10
+	// Peers that are far get as many more as carry fullRate bytes a second. However, the requests stay within peersWindow bytes,
+	// unless that leaves fewer than fewestAtOnce.
+	fullRate     = 400e6
+	peersWindow  = 40 << 20
+	fewestAtOnce = 6
+	// MostAtOnce bounds the requests to peers that are under way and on time.
+	MostAtOnce = 64
 	// smallPartsAtOnce is how many small parts a server asks of the hub at a time, however few stripes it has.
 	smallPartsAtOnce = parts.MostPatchesAtOnce
 	// window is how many of the next parts that a source has are compared to find the rarest. It is small so that parts
@@ -66,19 +73,24 @@ func (p *Plan) findLate(now time.Time) {
 	}
 	for _, f := range slices.Clone(p.fetches) {
 		switch took := now.Sub(f.started); {
-		case f.From == nil || f.From.dropped || took < limit:
+		case f.From == nil || f.From.dropped || f.From.silent || took < limit:
 		case !f.late:
-			f.late = true
-			f.From.late++
-			p.open.set(f.Part)
+			p.makeLate(f)
 		// Many other requests have succeeded since this one began, so it is the source that is slow and not this
 		// server's link.
-		case p.times.n-f.after > 4*peersAtOnce:
-			p.avoidForAWhile(now, f.From)
+		case p.times.n-f.after > 4*max(p.atOnce(), peersAtOnce):
+			p.avoidAsSlow(now, f.From)
 		case took > hopelessFactor*max(limit, firstGuess):
 			p.Lost(now, f.From)
 		}
 	}
+}
+
+// makeLate lets a request's part be asked for elsewhere.
+func (p *Plan) makeLate(f *Fetch) {
+	f.late = true
+	f.From.late++
+	p.open.set(f.Part)
 }
 
 // onTime counts the requests under way that are not late.
@@ -95,6 +107,7 @@ func (p *Plan) onTime() (peers, hub int) {
 
 func (p *Plan) start(now time.Time, part int, from *Source) {
 	f := &Fetch{Part: part, From: from, started: now, after: p.times.n}
+	f.covers = from == nil && p.covered.Hub&peering.StripeOf(part) != 0
 	p.open.clear(part)
 	p.fetches = append(p.fetches, f)
 	p.steps.Start = append(p.steps.Start, f)
@@ -103,11 +116,28 @@ func (p *Plan) start(now time.Time, part int, from *Source) {
 	}
 }
 
-// askPeers starts requests until peersAtOnce are under way. It spreads them evenly over the sources, and favours the
+// atOnce returns how many requests to peers should be under way.
+func (p *Plan) atOnce() int {
+	if p.partLen == 0 {
+		return peersAtOnce
+	}
+	inTheAir := int(fullRate * p.meanRoundTrip().Seconds())
+	return max(min(peersAtOnce+inTheAir/p.partLen, peersWindow/p.partLen, MostAtOnce), fewestAtOnce)
+}
+
+func (p *Plan) meanRoundTrip() (mean time.Duration) {
+	for _, s := range p.sources {
+		mean += s.RoundTrip / time.Duration(len(p.sources))
+	}
+	return mean
+}
+
+// askPeers starts requests until enough are under way. It spreads them evenly over the sources, and favours the
 // quickest.
 func (p *Plan) askPeers(now time.Time) {
 	underWay, _ := p.onTime()
-	if underWay >= peersAtOnce || len(p.sources) == 0 {
+	atOnce := p.atOnce()
+	if underWay >= atOnce || len(p.sources) == 0 {
 		return
 	}
 	// The sources in other racks come first, since the whole rack waits for what they have.
@@ -120,9 +150,9 @@ func (p *Plan) askPeers(now time.Time) {
 		}
 		return cmp.Compare(p.expected(a), p.expected(b))
 	})
-	for each := 1; each <= (peersAtOnce+len(p.sources)-1)/len(p.sources); each++ {
+	for each := 1; each <= (atOnce+len(p.sources)-1)/len(p.sources); each++ {
 		for _, s := range p.sources {
-			if underWay == peersAtOnce || s.underWay >= each || s.late > 0 {
+			if underWay == atOnce || s.underWay >= each || s.isBehind() {
 				continue
 			}
 			if part, ok := p.rarest(s); ok {
@@ -138,13 +168,13 @@ func (p *Plan) askPeers(now time.Time) {
 func (p *Plan) rarest(s *Source) (best int, ok bool) {
 	allowed, counts := wordOf(peering.AllStripes), p.counts(s)
 	if s.Outside {
-		allowed = wordOf(p.duties.Import)
+		allowed = wordOf(p.imports())
 	}
 	seen, ties := 0, 0
 	for w := 0; w < len(p.open) && seen < window; w++ {
 		for word := p.open[w] & s.has[w] & allowed; word != 0 && seen < window; word &= word - 1 {
 			i := w*64 + bits.TrailingZeros64(word)
-			if s.Outside && p.nearby[i] > 0 {
+			if s.Outside && p.nearby[i] > 0 && p.isInRack(i) {
 				continue
 			}
 			seen++
@@ -183,12 +213,12 @@ func (p *Plan) hubStripes(now time.Time) peering.Stripes {
 	if p.hasJoinedLate {
 		patience = longIntroductionTime
 	} else if now.Sub(p.lastBusy) > starvedAfter {
-		return p.duties.Hub
+		return p.duties.Hub | p.covered.Hub
 	}
 	if !working && slices.ContainsFunc(p.sources, func(s *Source) bool { return now.Sub(s.since) < patience }) {
 		return 0
 	}
-	return p.duties.Hub
+	return p.duties.Hub | p.covered.Hub
 }
 
 func (p *Plan) askHub(now time.Time) {
@@ -220,10 +250,17 @@ func (p *Plan) hubAtOnce(stripes peering.Stripes) int {
 	return min(2+p.fromHub, smallPartsAtOnce)
 }
 
-// availableFromPeer reports whether some source has the part, may be asked for it, and is not late with another
-// request.
+// availableFromPeer reports whether some source has the part, may be asked for it, and is not behind.
 func (p *Plan) availableFromPeer(part int) bool {
 	return slices.ContainsFunc(p.sources, func(s *Source) bool {
-		return s.has.has(part) && s.late == 0 && (!s.Outside || p.duties.Import&peering.StripeOf(part) != 0)
+		return s.has.has(part) && !s.isBehind() && (!s.Outside || p.imports()&peering.StripeOf(part) != 0)
 	})
 }
+
+// isInRack reports whether a source of this rack that is not silent has the part.
+func (p *Plan) isInRack(part int) bool {
+	return slices.ContainsFunc(p.sources, func(s *Source) bool { return !s.Outside && !s.silent && s.has.has(part) })
+}
+
+// isBehind reports whether a source is late with a request or a probe, and so is asked for nothing more.
+func (s *Source) isBehind() bool { return s.late > 0 || s.silent }

@@ -19,7 +19,7 @@ func TestAServerThatIsGivenNothingTurnsToTheHub(t *testing.T) {
 			t.Fatalf("after %v it lacks %d parts, and asks for %d", waited, p.left, len(steps.Start))
 		}
 		for _, s := range steps.Watch {
-			p.Offered(s, nil)
+			p.Offered(now, s, nil)
 		}
 		for _, f := range steps.Start {
 			p.Ended(now, f, Stored)

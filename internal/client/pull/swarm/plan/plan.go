@@ -7,10 +7,12 @@
 // only for parts that no source has and that are in the stripes which the tracker gave it, unless it has no source at
 // all, can reach none, or has long been given nothing.
 //
-// A follower need not wait for the tracker: it inherits its first sources and stripes from its fleet.
+// A follower need not wait for the tracker: it inherits its first sources and stripes from its fleet. Nor does it wait
+// for a source that has gone silent: see silence.go.
 package plan
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -38,6 +40,8 @@ const (
 // Source is a peer that this server may fetch from, and whose offers it watches.
 type Source struct {
 	peering.Source
+	RoundTrip time.Duration // of the network between the two, which the caller sets once it knows it
+
 	has         bitset
 	since       time.Time // when the tracker named it, or zero if it was inherited
 	up          bool      // it has said what it has
@@ -46,15 +50,22 @@ type Source struct {
 	late        int           // requests under way that are late
 	strikes     int           // requests in a row for parts that it had offered but did not have
 	typicalTime time.Duration // a moving average of how long it takes for a part
+	heard       time.Time     // when it last sent anything
+	probed      time.Time     // when the probe that is under way began, or zero
+	silent      bool
 }
 
 // Fetch is one request for a part.
 type Fetch struct {
-	Part    int
-	From    *Source // nil for the hub
+	Part int
+	From *Source // nil for the hub
+	Len  int     // of a part that a peer has sent, which the caller sets before Ended
+
 	started time.Time
 	after   int // how many requests to peers had succeeded when this one started
 	late    bool
+	excused bool // it became late because its source was silent, which may have been a false alarm
+	covers  bool // it went to the hub in place of a ward's
 }
 
 // Outcome is how a request to a peer ended.
@@ -70,13 +81,15 @@ const (
 // Steps are what to do now.
 type Steps struct {
 	Watch, Unwatch []*Source
+	Probe          []*Source
 	Start, Cancel  []*Fetch
 	Announce       *peering.Report
 }
 
 type avoided struct {
-	key   peering.Key
-	until time.Time // zero if there is no time limit
+	key       peering.Key
+	until     time.Time // zero if there is no time limit
+	hasFailed bool      // it is not merely slow
 }
 
 // Plan is one server's state.
@@ -98,6 +111,7 @@ type Plan struct {
 	failures int // sources that have failed since one last worked
 	fetches  []*Fetch
 	times    recent
+	partLen  int       // a moving average of the parts that peers have sent
 	fromHub  int       // how many parts have come from the hub
 	lastBusy time.Time // when a request was last under way
 	despairs bool      // see despairAfter
@@ -106,13 +120,17 @@ type Plan struct {
 	expectsMore bool // see ExpectMore
 
 	duties        *peering.Duties // nil until the tracker has answered, unless they are inherited
-	inherited     bool            // Inherit was called
-	hasJoinedLate bool            // it has fetched nothing yet, and every other server has finished
-	trackerSilent bool            // the last announce failed
-	announcing    bool            // an announce is under way
-	saidDone      bool            // the last announce said that every part is here
-	announced     time.Time       // when the last announce began
-	due           time.Time       // when the next is to begin
+	wards         []peering.Ward
+	covered       peering.Duties // those of the wards that are missing
+	began, looked time.Time      // when parts were last wanted, and when Next last looked for silent sources
+	admitted      time.Time      // when the tracker first answered, with the ticket that sources ask for
+	inherited     bool           // Inherit was called
+	hasJoinedLate bool           // it has fetched nothing yet, and every other server has finished
+	trackerSilent bool           // the last announce failed
+	announcing    bool           // an announce is under way
+	saidDone      bool           // the last announce said that every part is here
+	announced     time.Time      // when the last announce began
+	due           time.Time      // when the next is to begin
 	steps         Steps
 }
 
@@ -127,8 +145,9 @@ func (p *Plan) Want(now time.Time, parts []int) {
 	if p.left == 0 {
 		p.lastBusy, p.lastPart = now, now
 	}
+	p.began = now
 	if p.Done() {
-		p.due = now
+		p.due, p.wards = now, nil
 		p.duties = nil // A server that was done has no sources, so it waits for the tracker to name some.
 	}
 	for _, i := range parts {
@@ -151,7 +170,7 @@ func (p *Plan) ExpectMore(now time.Time, more bool) {
 
 // Inherit starts the plan on the orders that the server has in its fleet. It comes after the first Want, and before Next.
 func (p *Plan) Inherit(o peering.Orders) {
-	p.duties, p.inherited = &o.Duties, true
+	p.duties, p.wards, p.inherited = &o.Duties, o.Wards, true
 	if !p.Done() {
 		p.addSources(time.Time{}, o.Sources)
 	}
@@ -177,6 +196,9 @@ func (p *Plan) Done() bool { return p.left == 0 && !p.expectsMore }
 // Ordered records the tracker's answer to the last announce.
 func (p *Plan) Ordered(now time.Time, o peering.Orders) {
 	p.duties, p.trackerSilent, p.announcing = &o.Duties, false, false
+	if p.admitted.IsZero() {
+		p.admitted = now
+	}
 	p.hasJoinedLate = o.Needy == 1 && p.times.n+p.fromHub == 0
 	p.due = now.Add(o.Again - time.Duration(p.rng.Int64N(int64(max(o.Again, 0))/4+1)))
 	p.avoided = slices.DeleteFunc(p.avoided, func(a avoided) bool { return !a.until.IsZero() && now.After(a.until) })
@@ -194,6 +216,7 @@ func (p *Plan) Ordered(now time.Time, o peering.Orders) {
 	// A source that the tracker no longer names is dropped only when another replaces it. The tracker may have just
 	// taken over from one that died, and know few servers yet.
 	before := len(p.sources)
+	p.wards = o.Wards
 	p.addSources(now, o.Sources)
 	enough := max(len(o.Sources), min(before, peersAtOnce))
 	for _, s := range slices.Clone(p.sources) {
@@ -225,11 +248,12 @@ func (p *Plan) dropAll() {
 }
 
 // Offered says that a source has these parts, besides those that it offered before.
-func (p *Plan) Offered(s *Source, parts []int) {
+func (p *Plan) Offered(now time.Time, s *Source, parts []int) {
 	if s.dropped {
 		return
 	}
 	s.up, p.failures = true, 0
+	s.heardFrom(now)
 	for _, i := range parts {
 		if !s.has.has(i) {
 			s.has.set(i)
@@ -243,10 +267,10 @@ func (p *Plan) Lost(now time.Time, s *Source) {
 	if !s.dropped {
 		p.failures++
 	}
-	p.avoidForAWhile(now, s)
+	p.avoid(s, now.Add(avoidFor), true)
 }
 
-func (p *Plan) avoidForAWhile(now time.Time, s *Source) { p.avoid(s, now.Add(avoidFor)) }
+func (p *Plan) avoidAsSlow(now time.Time, s *Source) { p.avoid(s, now.Add(avoidFor), false) }
 
 // Ended says how a request ended. A request to the hub can fail only if it was cancelled.
 func (p *Plan) Ended(now time.Time, f *Fetch, outcome Outcome) {
@@ -264,7 +288,7 @@ func (p *Plan) Ended(now time.Time, f *Fetch, outcome Outcome) {
 	}
 	switch {
 	case outcome == Wrong:
-		p.avoid(s, time.Time{})
+		p.avoid(s, time.Time{}, true)
 	case !current:
 	case s == nil:
 		p.fromHub++
@@ -273,6 +297,8 @@ func (p *Plan) Ended(now time.Time, f *Fetch, outcome Outcome) {
 		took := now.Sub(f.started)
 		p.times.add(took)
 		p.lastPart, p.despairs = now, false
+		p.partLen = (3*cmp.Or(p.partLen, f.Len) + f.Len) / 4
+		s.heardFrom(now)
 		s.typicalTime, s.strikes = (p.expected(s)+took)/2, 0
 	case outcome == Lacking && s.has.has(f.Part):
 		s.has.clear(f.Part)
@@ -287,8 +313,8 @@ func (p *Plan) Ended(now time.Time, f *Fetch, outcome Outcome) {
 // late.
 func (p *Plan) cancelDuplicates(now time.Time, part int) {
 	for _, f := range slices.Clone(p.fetches) {
-		if f.Part == part && p.cancel(f) && f.late {
-			p.avoidForAWhile(now, f.From)
+		if f.Part == part && p.cancel(f) && f.late && !f.excused {
+			p.avoidAsSlow(now, f.From)
 		}
 	}
 }
@@ -307,12 +333,12 @@ func (p *Plan) counts(s *Source) []uint8 {
 	return p.nearby
 }
 
-func (p *Plan) avoid(s *Source, until time.Time) {
+func (p *Plan) avoid(s *Source, until time.Time, hasFailed bool) {
 	if s.dropped && !until.IsZero() {
 		return
 	}
 	p.drop(s)
-	p.avoided = append(p.avoided[max(len(p.avoided)+1-maxAvoided, 0):], avoided{s.Key, until})
+	p.avoided = append(p.avoided[max(len(p.avoided)+1-maxAvoided, 0):], avoided{s.Key, until, hasFailed})
 	p.announceSoon()
 }
 
@@ -368,14 +394,16 @@ func (p *Plan) removeFetch(f *Fetch) bool {
 	return true
 }
 
-// Next returns what to do. Call it after every event, and a few times a second. Carry out Watch and Start before
+// Next returns what to do. Call it after every event, and at each Tick. Carry out Watch, Probe and Start before
 // Unwatch and Cancel, because the same source or request may be in both.
 func (p *Plan) Next(now time.Time) Steps {
 	if p.left > 0 {
+		p.findSilent(now)
 		p.findLate(now)
+		p.cover(now)
 		p.askPeers(now)
 		p.askHub(now)
-		if len(p.fetches) > 0 {
+		if slices.ContainsFunc(p.fetches, func(f *Fetch) bool { return f.From == nil || !f.From.silent }) {
 			p.lastBusy = now
 		} else if now.Sub(p.lastBusy) > starvedAfter && now.Sub(p.announced) > starvedAfter {
 			p.announceSoon()
@@ -397,7 +425,7 @@ func (p *Plan) report(now time.Time) *peering.Report {
 		return r
 	}
 	for _, s := range p.sources {
-		if s.up && len(r.Using) < peering.MaxListed {
+		if s.up && !s.silent && len(r.Using) < peering.MaxListed {
 			r.Using = append(r.Using, s.Key)
 		}
 	}

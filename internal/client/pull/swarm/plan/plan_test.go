@@ -70,6 +70,25 @@ func TestARelease(t *testing.T) {
 	}
 }
 
+// A step is 64 MB on links of 200 MB/s, with the hub 80 ms away. A tenth of the fleet has the flaw.
+func TestASilentPeerCostsAStepAFewRoundTrips(t *testing.T) {
+	const away = 80 * time.Millisecond
+	for _, rackSize := range []int{0, 20} {
+		for seed := range uint64(6) {
+			sc := scenario{servers: 16 + 4*rackSize, rackSize: rackSize, parts: 96, speed: 12, follow: true, isStep: true, away: away, spread: 20 * time.Millisecond}
+			calm := simulate(sc, seed)
+			for _, f := range []flaw{absent, frozen, killed} {
+				sc.flaws = []flaw{f, sound}
+				r := simulate(sc, seed)
+				t.Logf("racks of %d, seed %d, flaw %d: %.2f s against %.2f; %v", rackSize, seed, f, r.seconds, calm.seconds, r)
+				if r.seconds > calm.seconds+3*away.Seconds() || r.hubCopies > 1.25 || calm.hubCopies > 1.001 {
+					t.Error("a goal is missed")
+				}
+			}
+		}
+	}
+}
+
 func TestASeedReplaysARun(t *testing.T) {
 	sc := scenario{servers: 40, parts: 64, rackSize: 10, flaws: []flaw{slow, killed, lying, frozen}}
 	if a, b := simulate(sc, 7), simulate(sc, 7); a != b {

@@ -47,6 +47,8 @@ type scenario struct {
 	stay           time.Duration // after they are done, or 0 for ever
 	rackSize       int
 	follow         bool          // they are a fleet, from which they inherit their first orders
+	isStep         bool          // the parts are a step's patches
+	away           time.Duration // the round trip to the hub, beyond one step
 	flaws          []flaw        // of a fifth of the servers
 	holds          []float64     // the shares of the parts that different servers start with
 	gatewayDies    time.Duration // the one with the tracker
@@ -61,19 +63,20 @@ type link struct {
 
 type server struct {
 	peering.Source
-	plan        *plan.Plan
-	flaw        flaw
-	rack        string
-	up, down    link
-	has         []int
-	wanted      []int
-	watchers    []watch
-	start, ends time.Duration
-	took        time.Duration
-	received    float64
-	standing    peering.Orders // in its fleet
-	started     bool
-	gone, woken bool
+	plan                *plan.Plan
+	flaw                flaw
+	rack                string
+	up, down            link
+	has                 []int
+	wanted              []int
+	watchers            []watch
+	start, ends         time.Duration
+	wakes               time.Duration
+	took                time.Duration
+	received            float64
+	standing            peering.Orders // in its fleet
+	started, isAdmitted bool
+	gone, woken         bool
 }
 
 type watch struct {
@@ -85,6 +88,7 @@ type flow struct {
 	*plan.Fetch
 	to, from *server
 	up       *link
+	begins   time.Duration
 	left     float64
 	share    float64
 	ended    bool
@@ -108,6 +112,7 @@ type world struct {
 type result struct {
 	hubCopies, last, received, crossings float64
 	announces                            int
+	seconds                              float64 // that the last server took
 }
 
 func (r result) String() string {
@@ -127,6 +132,7 @@ func (w *world) after(d time.Duration, s *server, event func()) {
 
 func (w *world) addServer(i int) {
 	s := &server{plan: plan.New(w.parts, w.rng.Uint64()), up: link{speed: perStep * w.speed}, down: link{speed: perStep * w.speed}}
+	s.plan.SmallParts = w.isStep
 	binary.LittleEndian.PutUint32(s.Key[:], uint32(i))
 	binary.LittleEndian.PutUint64(s.Key[4:], w.rng.Uint64())
 	s.Addr = netip.AddrPortFrom(netip.MustParseAddr("192.0.2.1"), uint16(i+1))
@@ -144,7 +150,7 @@ func (w *world) addServer(i int) {
 		s.gone = true
 		w.unfilled--
 	case killed, frozen:
-		s.ends = s.start + time.Duration(w.rng.Int64N(int64(w.parts)*int64(partTime)/2)) + 1
+		s.ends = s.start + time.Duration(w.rng.Int64N(int64(float64(time.Duration(w.parts)*partTime/2)/w.speed)+int64(w.away))) + 1
 	}
 	for part := range w.parts {
 		if len(w.holds) > 0 && float64(part*37%100) < 100*w.holds[i%len(w.holds)] {
@@ -182,7 +188,7 @@ func simulate(sc scenario, seed uint64) result {
 		delete(w.later, w.now)
 		w.carry()
 		for _, s := range w.servers {
-			w.run(s, (w.now-s.start)/step%10 == 0)
+			w.run(s, w.now >= s.wakes)
 		}
 	}
 	var most int
@@ -191,6 +197,7 @@ func simulate(sc scenario, seed uint64) result {
 	}
 	for _, s := range w.servers {
 		if s.flaw != cutOff {
+			w.seconds = max(w.seconds, s.took.Seconds())
 			w.last = max(w.last, w.speed*float64(s.took)/float64(time.Duration(most)*partTime))
 			w.received = max(w.received, s.received/float64(max(len(s.wanted), most/2)))
 		}
@@ -230,9 +237,17 @@ func (w *world) run(s *server, tick bool) {
 	for _, source := range steps.Watch {
 		w.watch(s, source)
 	}
+	s.wakes = w.now + s.plan.Tick(w.time())
+	for _, source := range steps.Probe {
+		if w.connects(s, w.serverOf(source)) {
+			w.after(2*step, s, func() { s.plan.Answered(w.time(), source) })
+		}
+	}
 	for _, f := range steps.Start {
 		fl := &flow{Fetch: f, to: s, left: 1, up: &w.hub[w.rng.IntN(len(w.hub))]}
-		if f.From != nil {
+		if f.From == nil {
+			fl.begins = w.now + w.away
+		} else {
 			fl.from = w.serverOf(f.From)
 			fl.up = &fl.from.up
 		}
@@ -249,7 +264,10 @@ func (w *world) run(s *server, tick bool) {
 	}
 	if steps.Announce != nil {
 		orders := w.announce(s, *steps.Announce)
-		w.after(step, s, func() { s.plan.Ordered(w.time(), orders) })
+		w.after(step+w.away, s, func() {
+			s.isAdmitted = true
+			s.plan.Ordered(w.time(), orders)
+		})
 	}
 	if s.took == 0 && s.plan.Done() {
 		s.took = w.now - s.start
@@ -273,15 +291,23 @@ func (w *world) serverOf(s *plan.Source) *server {
 	return w.servers[binary.LittleEndian.Uint32(s.Key[:])]
 }
 
+func (w *world) connects(s, other *server) bool {
+	return !other.gone && other.flaw != walled && other.flaw != cutOff && s.flaw != cutOff
+}
+
 func (w *world) watch(s *server, source *plan.Source) {
 	other := w.serverOf(source)
-	if other.gone || other.flaw == walled || other.flaw == cutOff || s.flaw == cutOff {
+	if !w.connects(s, other) {
 		w.after(2*time.Second, s, func() { s.plan.Lost(w.time(), source) })
+		return
+	}
+	if w.isStep && !(s.isAdmitted && other.isAdmitted) { // Both need their tickets.
+		w.after(step, s, func() { w.watch(s, source) })
 		return
 	}
 	other.watchers = append(other.watchers, watch{s, source})
 	has := other.has
-	w.after(2*step, s, func() { s.plan.Offered(source, has) })
+	w.after(2*step, s, func() { s.plan.Offered(w.time(), source, has) })
 }
 
 func (w *world) end(s *server) {
@@ -306,7 +332,7 @@ func (w *world) carry() {
 		}
 		return f.ended || f.to.gone
 	})
-	moving := slices.DeleteFunc(slices.Clone(w.flows), func(f *flow) bool { return f.from != nil && f.from.gone })
+	moving := slices.DeleteFunc(slices.Clone(w.flows), func(f *flow) bool { return f.from != nil && f.from.gone || f.begins >= w.now && w.away > 0 })
 	turns := map[[2]int]int{}
 	moving = slices.DeleteFunc(moving, func(f *flow) bool {
 		if f.from == nil {
@@ -364,7 +390,7 @@ func (w *world) deliver(f *flow) {
 	w.after(step, s, func() {
 		for _, x := range watchers {
 			x.by.woken = true
-			x.by.plan.Offered(x.source, part)
+			x.by.plan.Offered(w.time(), x.source, part)
 		}
 	})
 }
