@@ -142,12 +142,25 @@ func TestAFollowerServesAnOldSetWhileItIsTakenAndCanBeRead(t *testing.T) {
 	h, set := newHub(t), &unreadable{}
 	server, caller := h.nodeWith(Config{Dial: new(net.Dialer).DialContext, Fleet: "main", Linger: time.Hour}), h.node(0)
 	must.Get(server.Fetch(t.Context(), set))
+	step := &stepSet{testSet{id: 1}}
+	must.Get(server.Fetch(t.Context(), step))
 	server.Hold(nil, false)
+	stepEnds := func(after time.Duration) bool {
+		s, ends := server.session(step.ID()), make(chan bool)
+		go s.post(func(now time.Time) { ends <- s.lingered(now.Add(after)) })
+		return <-ends
+	}
+	for !stepEnds(5 * time.Minute) { // until the tracker has said that nobody needs it
+		time.Sleep(time.Millisecond)
+	}
 	s, ticket := server.session(set.ID()), peering.Ticket{Holder: caller.key, Issued: time.Now().UnixMilli()}.Sign(h.signer)
 	released := *s.released.Load()
 	must.Get(ask(server, caller, ticket, "/parts/0")).Body.Close()
-	for !s.released.Load().After(released) {
+	for server.servedOld.Load() == nil {
 		time.Sleep(time.Millisecond)
+	}
+	if !s.released.Load().After(released) || stepEnds(5*time.Minute) || !stepEnds(20*time.Minute) {
+		t.Error("the old set, and the step after it, must stay for that peer, but not for ever")
 	}
 	set.isGone.Store(true)
 	must.Get(ask(server, caller, ticket, "/parts/0")).Body.Close()

@@ -31,8 +31,13 @@ import (
 	"granary/internal/must"
 )
 
-// Once no server needs parts, a node waits only Linger/quietDivisor for another server to join.
-const quietDivisor = 30
+const (
+	// Once no server needs parts, a node waits only Linger/quietDivisor for another server to join.
+	quietDivisor = 30
+	// A peer that takes an old revision will want the steps since. Those are served until Linger/catchUpDivisor after its last part,
+	// but for no more than catchUpFactor times Linger.
+	catchUpDivisor, catchUpFactor = 4, 10
+)
 
 // Config describes a Node.
 type Config struct {
@@ -59,8 +64,9 @@ type Node struct {
 	uploads     chan struct{}
 	running     sync.WaitGroup
 
-	received atomic.Int64
-	fleet    atomic.Pointer[fleet] // nil unless it is a member
+	received  atomic.Int64
+	servedOld atomic.Pointer[time.Time] // when it last sent a part of a revision that it has moved on from
+	fleet     atomic.Pointer[fleet]     // nil unless it is a member
 
 	mu       sync.Mutex
 	sessions map[[32]byte]*session

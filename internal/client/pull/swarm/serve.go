@@ -8,6 +8,7 @@ import (
 	"strconv"
 	"time"
 
+	"granary/internal/client/pull/parts"
 	"granary/internal/clock"
 	"granary/internal/format/peering"
 )
@@ -128,7 +129,11 @@ func (s *session) served(couldRead bool) {
 	switch since := s.released.Load(); {
 	case since == nil || s.node.cfg.Fleet == "":
 	case couldRead:
-		s.released.CompareAndSwap(since, new(time.Now()))
+		now := time.Now()
+		s.released.CompareAndSwap(since, &now)
+		if _, arePatches := s.set.(parts.Patches); !arePatches {
+			s.node.servedOld.Store(&now)
+		}
 	default:
 		s.stop(nil)
 	}

@@ -184,6 +184,11 @@ func (s *session) lingered(now time.Time) bool {
 	if released == nil {
 		return false
 	}
+	if _, arePatches := s.set.(parts.Patches); arePatches && now.Sub(*released) < catchUpFactor*limit {
+		if old := s.node.servedOld.Load(); old != nil && now.Sub(*old) < limit/catchUpDivisor {
+			return false
+		}
+	}
 	quiet := limit / quietDivisor
 	return now.Sub(*released) >= limit || !s.othersLackParts && now.Sub(*released) >= quiet && now.Sub(s.lastNeeded) >= quiet
 }
