@@ -102,7 +102,8 @@ func (r *sitesRun) joinInMidRun(ctx context.Context, s *site) error {
 		defer isCurrent.Store(true)
 		for fromHub := int64(0); ; {
 			p, err := joiner.next()
-			if fromHub += p.Bytes.Hub; err != nil || p.Commit == latest.Load() {
+			fromHub += p.Bytes.Hub
+			if err != nil || p.Commit == latest.Load() {
 				r.add("mid_run_join_s", time.Since(began).Seconds())
 				r.add("mid_run_joiner_x", float64(fromHub)/float64(r.Data.Size))
 				return err

@@ -14,10 +14,10 @@ import (
 )
 
 const (
-	// A probe is overdue after two round trips and the patience. That is short in a fleet's step, which takes a fraction of a second.
+	// A probe is overdue after two round trips and the patience. That is short at first, since a step may take a fraction of a second.
 	// It grows with the age of the pull, so that a long pull has few probes and few false alarms.
-	stepPatience, usualPatience = 50 * time.Millisecond, 2 * time.Second
-	agePerPatience              = 8
+	leastPatience  = 50 * time.Millisecond
+	agePerPatience = 8
 	// A source is probed after it has been quiet for a part of the patience, and the caller wakes the plan twice in that time.
 	patiencePerQuiet = 3
 	longestTick      = 100 * time.Millisecond
@@ -27,19 +27,17 @@ const (
 	absentAfter = 150 * time.Millisecond
 )
 
-// isStep reports whether the parts are patches that a whole fleet has begun on at once.
+// isStep reports whether the parts are patches that a whole fleet has begun on at once. Only then are sources probed.
+// Any other pull is long enough for late requests to show them.
 func (p *Plan) isStep() bool { return p.inherited && p.SmallParts }
 
 func (p *Plan) patience(now time.Time) time.Duration {
-	if p.isStep() {
-		return max(stepPatience, now.Sub(p.began)/agePerPatience)
-	}
-	return usualPatience
+	return max(leastPatience, now.Sub(p.began)/agePerPatience)
 }
 
 // Tick returns how soon Next must be called if nothing happens.
 func (p *Plan) Tick(now time.Time) time.Duration {
-	if p.left == 0 || len(p.sources) == 0 {
+	if p.left == 0 || !p.isStep() {
 		return longestTick
 	}
 	return min(p.patience(now)/patiencePerQuiet/2, longestTick)
@@ -55,6 +53,9 @@ func (s *Source) heardFrom(now time.Time) { s.heard, s.silent = now, false }
 
 // findSilent probes the sources that are due, and gives up waiting for those whose answers are overdue.
 func (p *Plan) findSilent(now time.Time) {
+	if !p.isStep() {
+		return
+	}
 	// If this process has been held up itself, an answer may be waiting to be read.
 	heldUp := max(now.Sub(p.looked)-2*p.Tick(now), 0)
 	p.looked = now
@@ -71,7 +72,8 @@ func (p *Plan) findSilent(now time.Time) {
 		}
 		s.probed = s.probed.Add(heldUp)
 		overdue := min(now.Sub(s.probed), now.Sub(s.heard)) - patience - 2*s.RoundTrip
-		if s.silent = overdue > 0; overdue > longestSilence {
+		s.silent = overdue > 0
+		if overdue > longestSilence {
 			p.Lost(now, s)
 		}
 	}

@@ -188,7 +188,7 @@ func simulate(sc scenario, seed uint64) result {
 		delete(w.later, w.now)
 		w.carry()
 		for _, s := range w.servers {
-			w.run(s, w.now >= s.wakes)
+			w.run(s, (w.now-s.start)/step%10 == 0 || w.isStep && w.now >= s.wakes)
 		}
 	}
 	var most int
