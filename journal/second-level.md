@@ -1,5 +1,7 @@
 # A second level of patches
 
+Pushed steps now form [chains](chains.md), and only the versions that end one follow the rule below.
+
 ## The problem
 
 With one level, every version leans on the run's plain base, and its patch grows as training moves on: from 0.006 of its size to 0.055 in 60 small steps.

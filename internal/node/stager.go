@@ -13,7 +13,7 @@ type Stager struct {
 	Common
 	Member
 	StagingSize Size `placeholder:"SIZE" help:"The most that staged bundles may take (default: the whole disk). Idle room caches previous versions."`
-	Memory      Size `default:"4GiB" help:"Memory to stay within. More places more bundles at once."`
+	Memory      Size `default:"4GiB" help:"Memory to stay within. More places more bundles at once. As much again may be resident as a cache of steps, which the kernel can take back."`
 }
 
 // Run serves until ctx ends.
