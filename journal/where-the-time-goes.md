@@ -216,3 +216,9 @@ A high floor flatters the ratios, so compare runs by `stager_cpu_s_per_gb` and b
 
 No goal, check or page of the manual used `bench push`, `ranges`, `place`, `sync`, `bucket`, `minio` or `patches`. Older entries quote them, and `2b018913` is the last release that has them.
 `sites` and `throng` stay because goals rest on them, and `record` and `audit` because they check power cuts.
+
+## Questions for the next runs
+
+1. On 26 machines, with a quarter of the size and the same share for each machine: what is left of a step after chains, the latest version in memory and the overlap, and what do two holders then add?
+2. On 101: the whole table again.
+3. On 24: is a patch of 1.4 GB pulled within twice its links' limit by servers that take all of it?
