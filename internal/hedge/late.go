@@ -16,6 +16,7 @@ const (
 	LateBlock    Late = "block"     // a shard's block, for which a spare host was asked
 	LateIndex    Late = "index"     // the index of an uploaded bundle's previous version
 	LateCoder    Late = "coder"     // the stager that was to store a bundle as a patch
+	LateQueue    Late = "queue"     // the stager that was first offered a pushed patch, so that another took it
 	LateChecker  Late = "checker"   // the stager that was to hash a bundle, or the catalog's word on which that is
 	LateCheck    Late = "check"     // a check, which came when the rebuilt bytes had gone
 	LateKeptCopy Late = "kept_copy" // a keeper's answer about its copy

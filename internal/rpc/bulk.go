@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"io"
-	"net"
 	"net/http"
 	"strconv"
 	"sync"
@@ -16,15 +15,24 @@ import (
 type BulkMethod[Req, Resp any] string
 
 // Call makes one try. It returns only when nothing reads bulk any more.
-func (m BulkMethod[Req, Resp]) Call(ctx context.Context, c *Client, peer Peer, in Req, bulk []byte) (out Resp, _ error) {
+func (m BulkMethod[Req, Resp]) Call(ctx context.Context, c *Client, peer Peer, in Req, bulk []byte) (Resp, error) {
+	return m.call(ctx, c, peer, in, func(_ context.Context, w io.Writer) error {
+		_, err := w.Write(bulk)
+		return err
+	})
+}
+
+func (m BulkMethod[Req, Resp]) call(ctx context.Context, c *Client, peer Peer, in Req, writeBulk func(context.Context, io.Writer) error) (out Resp, _ error) {
 	record, err := cbor.Marshal(in)
 	if err != nil {
 		return out, err
 	}
 	ctx, cancel := context.WithCancel(ctx)
-	body := NewPushBody(ctx, func(_ context.Context, w io.Writer) error {
-		_, err := (&net.Buffers{record, bulk}).WriteTo(w)
-		return err
+	body := NewPushBody(ctx, func(ctx context.Context, w io.Writer) error {
+		if _, err := w.Write(record); err != nil {
+			return err
+		}
+		return writeBulk(ctx, w)
 	})
 	defer body.Finish()
 	defer cancel()
@@ -45,14 +53,18 @@ func (m BulkMethod[Req, Resp]) Call(ctx context.Context, c *Client, peer Peer, i
 // Handle serves the method on mux.
 func (m BulkMethod[Req, Resp]) Handle(mux *http.ServeMux, serve func(context.Context, Req, io.Reader) (Resp, error)) {
 	mux.HandleFunc("POST "+string(m), func(w http.ResponseWriter, r *http.Request) {
-		n, _ := strconv.ParseInt(r.URL.Query().Get("record"), 10, 64) // an empty record fails to decode
 		body := newIdleBody(w, r)
-		answer(w, body, io.LimitReader(body, n), func(in Req) (Resp, error) {
+		answer(w, body, recordOf(r, body), func(in Req) (Resp, error) {
 			out, err := serve(r.Context(), in, body)
 			_, _ = io.Copy(io.Discard, body) // a caller that is still sending may miss the answer
 			return out, err
 		})
 	})
+}
+
+func recordOf(r *http.Request, body io.Reader) io.Reader {
+	n, _ := strconv.ParseInt(r.URL.Query().Get("record"), 10, 64) // an empty record fails to decode
+	return io.LimitReader(body, n)
 }
 
 // Lend is Do for a request whose body is some buffers. It returns only when nothing reads them any more, so the caller may reuse them.

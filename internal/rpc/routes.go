@@ -31,6 +31,7 @@ var permits = []permit{
 	{Stager, Stager, []string{"/v1/node/process", "GET /v1/pieces/", "PUT /v1/pieces/", "GET /v1/kept/", "PUT /v1/kept/", "/v1/kept-advice", "/v1/kept-pages"}},
 	{Stager, Stager, []string{"PUT /v8/feed/"}},
 	{Stager, Host, []string{"/v1/health", "GET /v1/pieces/", "PUT /v1/pieces/"}},
+	{Stager, Stager, []string{"/v8/hold"}},
 }
 
 // membership is what every stager and gateway asks of the control nodes.

@@ -93,6 +93,7 @@ func New(cfg Config) (*Stager, error) {
 	s := &Stager{Config: cfg, store: st, stores: piece.Client{RPC: cfg.Cluster.RPC}, fleet: f, bundles: bundleread.New(cfg.Cluster, f),
 		room: semaphore.NewWeighted(room), roomSize: room, running: map[uint64]*runningJob{}}
 	s.shelf = kept.NewShelf(st, s.keeps)
+	s.shelf.IsHolder = func(gen uint64) bool { return kept.IsHolder(s.Cluster.Roster(), gen, s.Cluster.Self().ID) }
 	s.feed = feed.NewStore(st)
 	s.bundles.Shelf = s.shelf
 	s.bundles.LimitMemory(room / 8)

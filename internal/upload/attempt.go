@@ -9,25 +9,25 @@ import (
 	"granary/internal/format/bundle"
 )
 
-// ErrOvertaken is the cause that ends an Attempt's context when the bundle has been staged plain in its place.
+// ErrOvertaken is the cause that ends an attempt's context when the bundle has been staged plain in its place.
 var ErrOvertaken = errors.New("staging the bundle plain was quicker")
 
 var errPatched = errors.New("the bundle has been stored as a patch meanwhile")
 
-// Attempt is a try at storing a bundle as a patch. A patch is only a saving, so once the attempt is late the bundle is
+// attempt is a try at storing a bundle as a patch. A patch is only a saving, so once the attempt is late the bundle is
 // staged plain beside it. Both may get recorded, which the catalog takes like any bundle that is sent twice.
-type Attempt struct {
+type attempt struct {
 	cancel context.CancelCauseFunc
 	lateAt time.Time
 	ended  chan struct{} // closed once ref is set
 	ref    bundle.Ref
 }
 
-// Try runs store, which returns the recorded generation or zero. Try itself returns as soon as store has returned or has
-// called late. The caller must call Stop.
-func Try(ctx context.Context, store func(ctx context.Context, late func()) bundle.Ref) *Attempt {
+// try runs store, which returns the recorded generation or zero. try itself returns as soon as store has returned or has
+// called late. The caller must call Race.
+func try(ctx context.Context, store func(ctx context.Context, late func()) bundle.Ref) *attempt {
 	ctx, cancel := context.WithCancelCause(ctx)
-	a, late := &Attempt{cancel: cancel, ended: make(chan struct{})}, make(chan struct{})
+	a, late := &attempt{cancel: cancel, ended: make(chan struct{})}, make(chan struct{})
 	go func() {
 		defer close(a.ended)
 		a.ref = store(ctx, sync.OnceFunc(func() { close(late) }))
@@ -40,25 +40,22 @@ func Try(ctx context.Context, store func(ctx context.Context, late func()) bundl
 	return a
 }
 
-// IsLate reports whether Try returned before the attempt had ended.
-func (a *Attempt) IsLate() bool { return !a.lateAt.IsZero() }
-
 // Await returns the patched generation, or zero if the attempt has failed.
-func (a *Attempt) Await() bundle.Ref {
+func (a *attempt) Await() bundle.Ref {
 	<-a.ended
 	return a.ref
 }
 
 // Stop is Await for an attempt that is no longer wanted.
-func (a *Attempt) Stop() bundle.Ref {
+func (a *attempt) Stop() bundle.Ref {
 	a.cancel(nil)
 	return a.Await()
 }
 
-// Race runs plain, unless the patch is stored already, and ends its context if the patch is stored meanwhile. plain
-// must give the Attempt to Put, as Upload.Rival. Race returns the patched generation, or else zero and plain's error.
-func (a *Attempt) Race(ctx context.Context, plain func(context.Context) error) (bundle.Ref, error) {
-	if !a.IsLate() && a.ref.Gen != 0 {
+// Race runs plain, unless the patch is stored already, and ends its context if the patch is stored meanwhile.
+// Race returns the patched generation, or else zero and plain's error.
+func (a *attempt) Race(ctx context.Context, plain func(context.Context) error) (bundle.Ref, error) {
+	if a.lateAt.IsZero() && a.ref.Gen != 0 {
 		return a.ref, nil
 	}
 	ctx, cancel := context.WithCancelCause(ctx)
@@ -76,8 +73,8 @@ func (a *Attempt) Race(ctx context.Context, plain func(context.Context) error) (
 }
 
 // overtake is called when the plain copies are ready to be recorded. It gives the attempt twice as long as they took, which is
-// long on busy machines, and then ends it. It fails if the patch has been stored. A nil Attempt is overtaken at once.
-func (a *Attempt) overtake(arrivedAt time.Time) error {
+// long on busy machines, and then ends it. It fails if the patch has been stored. A nil attempt is overtaken at once.
+func (a *attempt) overtake(arrivedAt time.Time) error {
 	if a == nil {
 		return nil
 	}

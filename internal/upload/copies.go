@@ -79,7 +79,8 @@ func (w *Writer) stage(ctx context.Context, flow Flow, o storage.Outcome, in *in
 // bytes. In both phases a stager that fails is replaced at once, and one that is late gets a spare.
 //
 // When links are the limit, some copy always lags, and spares make that worse. So a late copy gets a spare only if
-// that would finish first, and only out of a budget. One that is far behind gets a spare in any case.
+// that would finish first, and only out of a budget. One that is far behind gets a spare in any case, and a pack's
+// need no budget, since it is short and many bundles wait for it.
 type race struct {
 	*Writer
 	put      piece.Put
@@ -178,7 +179,7 @@ func (r *race) finish(ctx context.Context) error {
 			}
 		case <-late:
 			onTime := r.quorum.InFlight() - r.stalling()
-			for n := min(r.quorum.Missing()-onTime, r.quorum.Untried()); n > 0 && r.stagers.budget.Spend(); n-- {
+			for n := min(r.quorum.Missing()-onTime, r.quorum.Untried()); n > 0 && (r.put.IsPack || r.stagers.budget.Spend()); n-- {
 				r.startSpare(ctx)
 			}
 		case <-overdue:

@@ -17,7 +17,7 @@ type Patcher interface {
 	// Plan reports whether the whole bundle is worth giving to Store. Neither waits for a host.
 	Plan(ctx context.Context, table bundle.Table, frames []byte) bool
 	// Store returns the generation that the catalog has recorded, or zero if the bundle must be staged after all. It is run as
-	// an Attempt, and has ended before Recording is called.
+	// an attempt, and has ended before Recording is called.
 	Store(ctx context.Context, table bundle.Table, frames []byte, late func()) bundle.Ref
 	// Recording is called before a staged generation is recorded, so that it can still be patched before it is placed.
 	Recording(ctx context.Context, gen uint64)
@@ -61,11 +61,11 @@ func (w *Writer) patchOrRecord(ctx context.Context, u Upload, in *incoming) (bun
 	if !isPlanned() {
 		return stage(ctx, ctx.Err)
 	}
-	u.Rival = Try(ctx, func(ctx context.Context, late func()) bundle.Ref {
+	u.rival = try(ctx, func(ctx context.Context, late func()) bundle.Ref {
 		return u.Patcher.Store(ctx, in.table, in.body(), late)
 	})
 	var plain bundle.Ref
-	patched, err := u.Rival.Race(ctx, func(ctx context.Context) (err error) {
+	patched, err := u.rival.Race(ctx, func(ctx context.Context) (err error) {
 		plain, err = stage(ctx, ctx.Err)
 		return err
 	})

@@ -32,11 +32,11 @@ func newStagers(c *remote.Client) *stagers {
 		sending: map[catalog.NodeID]int64{}, shunned: map[catalog.NodeID]time.Time{}}
 }
 
-// ranked lists the stagers that may take a copy of the generation, best first. Its keeper (see package kept) comes
-// first unless it has failed lately, because the keeper can then turn its staged copy into a kept one by renaming
-// it. So does this node, for a pack. The others are ranked by how busy and how full they are.
+// ranked lists the stagers that may take a copy of the generation, best first. Its holders (see package kept) come
+// first unless they have failed lately, because they can then turn their staged copies into kept ones by renaming
+// them. For a pack, this node takes the second holder's place. The others are ranked by how busy and how full they are.
 func (s *stagers) ranked(gen uint64, isPack bool) []remote.Member {
-	keeper, _ := kept.Keeper(s.cluster.Roster(), gen)
+	holders := kept.Holders(s.cluster.Roster(), gen)
 	all := slices.DeleteFunc(s.cluster.Roster().WithRole(storage.Stager), func(m remote.Member) bool { return m.Lost || m.Draining })
 	rand.Shuffle(len(all), func(i, j int) { all[i], all[j] = all[j], all[i] })
 	s.mu.Lock()
@@ -46,12 +46,15 @@ func (s *stagers) ranked(gen uint64, isPack bool) []remote.Member {
 		// The roster's figure for fullness is up to a second old, so a full disk weighs only as much as four copies
 		// under way.
 		cost := s.sending[m.ID] + int64(float64(m.Used)/float64(max(m.Capacity, 1))*4)*largestBuffer
+		rank := slices.IndexFunc(holders, func(holder remote.Member) bool { return holder.ID == m.ID })
 		switch {
 		case !m.Up || m.Avoided:
 			cost += 2 << 50
 		case now.Before(s.shunned[m.ID]): // it may only have been late
 			cost += 1 << 50
-		case m.ID == keeper.ID || isPack && m.ID == s.cluster.Self().ID:
+		case rank == 0 || isPack && m.ID == s.cluster.Self().ID:
+			return -2
+		case rank > 0 && !isPack:
 			return -1
 		}
 		return cost

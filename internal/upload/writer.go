@@ -106,11 +106,11 @@ type Upload struct {
 	// Patcher, if set, may have the bundle stored as a patch. Patched is then called, with the Opening of each chunk.
 	Patcher Patcher
 	Patched func(ref bundle.Ref, openings []uint64)
-	// Rival, if set, is storing the bundle as a patch meanwhile.
-	Rival *Attempt
 	// Unstaged, if set, is given the bytes of a bundle that is stored without them, as a patch or by an earlier upload. They stay
 	// valid until forget is called, which is when their memory is needed.
 	Unstaged func(Verified) (forget func())
+
+	rival *attempt // if set, it is storing the bundle as a patch meanwhile
 }
 
 // Put stores a bundle, and returns once the catalog lists a durable generation of it. If the bundle was stored
@@ -222,7 +222,7 @@ func (w *Writer) record(ctx context.Context, u Upload, in *incoming, mayRecord f
 			o.Receipts, err = w.stage(ctx, u.Flow, o, in)
 		}
 		if err == nil {
-			err = u.Rival.overtake(in.wholeAt)
+			err = u.rival.overtake(in.wholeAt)
 		}
 		if err == nil {
 			err = mayRecord(o.Gen)

@@ -113,9 +113,9 @@ func TestNextPushIsCheckedFromIdleStaging(t *testing.T) {
 		if st := await(t, c, cluster.Drained); st.Staging.Used != 0 {
 			t.Errorf("status counts %d bytes of kept copies as staging in use", st.Staging.Used)
 		}
-		if kept := metric(t, c.Nodes("stager"), "granary_kept_bytes"); kept < 0.8*160*mib || kept > 160*mib {
+		if kept := metric(t, c.Nodes("stager"), "granary_kept_bytes"); kept < 2*0.8*160*mib || kept > 2*160*mib {
 			standIns := countLate(t, c, hedge.LateStaging, hedge.LateChecker, hedge.LateStager)
-			return missed(t, standIns > 0, "the stagers keep %.0f bytes, which is not one copy", kept)
+			return missed(t, standIns > 0, "the stagers keep %.0f bytes, which is not two copies", kept)
 		}
 		must(t, c.Restart())
 		await(t, c, cluster.Whole)

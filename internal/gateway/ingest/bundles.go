@@ -18,13 +18,8 @@ import (
 // PutBundle checks a bundle that a client has sent, and stages it or its patch. If received is not nil, it is called
 // once the body has been read; see upload.Upload. The errors are those of upload.Writer.Put.
 func (s *Store) PutBundle(ctx context.Context, to upload.Target, hash xet.Hash, size int64, body io.Reader, received func()) error {
-	return s.putBundle(ctx, to, hash, size, body, received, nil)
-}
-
-// putBundle is PutBundle for a bundle that may have a rival, as upload.Upload has.
-func (s *Store) putBundle(ctx context.Context, to upload.Target, hash xet.Hash, size int64, body io.Reader, received func(), rival *upload.Attempt) error {
 	_, err := s.staging.Put(remote.InAnyOrder(ctx), upload.Upload{Flow: to.Flow(), Hash: hash, Len: size, Body: body, Received: received,
-		Patcher: s.patches.PatcherFor(to, hash, size, rival != nil && rival.IsLate()), Rival: rival,
+		Patcher: s.patches.PatcherFor(to, hash, size),
 		Unstaged: func(b upload.Verified) func() { return s.hasher.Worker.Lend(b.Ref, b.Table, b.Body) },
 		Patched: func(ref bundle.Ref, openings []uint64) {
 			s.hasher.TakeReceipt(to.Repo, ref, hashrelay.Receipt{}) // its client sends no waypoints

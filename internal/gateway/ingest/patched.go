@@ -1,19 +1,19 @@
 package ingest
 
-// This file takes a bundle that `granary push` has sent as patches. Unless a stager stores it as a patch in time, the gateway rebuilds the
-// bytes, and stages them as those of any bundle. So they are checked against the bundle's hash, and count in full wherever room is shared.
+// This file takes a bundle that `granary push` has sent as patches. A stager stores it as a patch. One that is to be plain, as in a fork,
+// the gateway rebuilds and stages like any bundle. So its bytes are checked against its hash, and count in full wherever room is shared.
 
 import (
 	"bytes"
 	"context"
 	"encoding/hex"
+	"sync"
 	"time"
 
 	"granary/internal/catalog"
 	"granary/internal/catalog/files"
 	"granary/internal/catalog/remote"
 	"granary/internal/catalog/repos"
-	"granary/internal/format/bundle"
 	"granary/internal/format/patch"
 	"granary/internal/format/pushed"
 	"granary/internal/format/xet"
@@ -36,31 +36,26 @@ func (s *Store) PutPatched(ctx context.Context, to upload.Target, hash xet.Hash,
 	if err != nil {
 		return err
 	}
-	done := s.staging.Way.Take()
+	done := sync.OnceFunc(s.staging.Way.Take())
+	defer done()
 	bases, err := s.recallBases(ctx, to, patch.Request(plan).Bases())
 	if err != nil {
-		done()
 		return err
 	}
-	attempt := upload.Try(ctx, func(ctx context.Context, late func()) bundle.Ref {
-		ref, receipt := s.patches.Forward(ctx, to, patchplan.Pushed{Hash: hash, Body: body, Plan: plan, Bases: bases}, late)
-		if ref.Gen != 0 {
-			s.hasher.TakeReceipt(to.Repo, ref, receipt)
-		}
-		return ref
-	})
+	stored, err := s.patches.Forward(ctx, to, patchplan.Pushed{Hash: hash, Body: body, Plan: plan, Bases: bases})
 	done()
-	defer attempt.Stop()
-	_, err = attempt.Race(ctx, func(ctx context.Context) error {
-		err := s.inTurnToRebuild(ctx, to, pushed.ParseMemory(body)+dedup.FindMemory(len(bases)), func() error {
-			return s.putRebuilt(ctx, to, hash, body, received, attempt)
-		})
-		if err != nil && catalog.CodeOf(err) != catalog.Invalid {
-			attempt.Await() // The gateway is short of something that the patch may not need.
-		}
-		return err
+	switch {
+	case stored.Ref.Gen != 0:
+		s.hasher.TakeReceipt(to.Repo, stored.Ref, stored.Receipt)
+		return nil
+	case ctx.Err() != nil:
+		return ctx.Err()
+	case err != nil:
+		return invalid("no stager has stored the patch in time")
+	}
+	return s.inTurnToRebuild(ctx, to, pushed.ParseMemory(body)+dedup.FindMemory(len(bases)), func() error {
+		return s.putRebuilt(ctx, to, hash, body, received)
 	})
-	return err
 }
 
 // planOf checks a body, and keeps only the memory of its plan. Hundreds of bodies may be waiting for stagers.
@@ -101,7 +96,7 @@ func (s *Store) inTurnToRebuild(ctx context.Context, to upload.Target, needs int
 }
 
 // putRebuilt rebuilds the bundle's bytes from its bases, and stages them.
-func (s *Store) putRebuilt(ctx context.Context, to upload.Target, hash xet.Hash, body []byte, received func(), rival *upload.Attempt) (err error) {
+func (s *Store) putRebuilt(ctx context.Context, to upload.Target, hash xet.Hash, body []byte, received func()) (err error) {
 	b, err := parse(ctx, hash, body)
 	if err != nil {
 		return err
@@ -130,7 +125,7 @@ func (s *Store) putRebuilt(ctx context.Context, to upload.Target, hash xet.Hash,
 		timeLeft -= time.Since(began)
 		return nil
 	})
-	return s.putBundle(ctx, to, hash, length, frames, received, rival)
+	return s.PutBundle(ctx, to, hash, length, frames, received)
 }
 
 // mostRecalled is the most bases of a bundle that belongs to large files. Other bundles will name those too.

@@ -43,10 +43,9 @@ const (
 // arriving is the upload.Patcher of one bundle.
 type arriving struct {
 	*Planner
-	to       upload.Target
-	hash     xet.Hash
-	indexes  [kinds]func() *index
-	hasRival bool // its patch is being made already, and is late
+	to      upload.Target
+	hash    xet.Hash
+	indexes [kinds]func() *index
 
 	found    finding
 	approved leaderapi.Approval
@@ -61,13 +60,12 @@ type finding struct {
 	incomplete bool // an index was not ready
 }
 
-// PatcherFor returns what stores a bundle of so many bytes as a patch, or nil. If a late attempt at that is under way,
-// the patch is left for later.
-func (p *Planner) PatcherFor(to upload.Target, hash xet.Hash, size int64, hasRival bool) upload.Patcher {
+// PatcherFor returns what stores a bundle of so many bytes as a patch, or nil.
+func (p *Planner) PatcherFor(to upload.Target, hash xet.Hash, size int64) upload.Patcher {
 	if p.isOff() || size < leastSize/2 { // the bundle may be compressed
 		return nil
 	}
-	a := &arriving{Planner: p, to: to, hash: hash, hasRival: hasRival}
+	a := &arriving{Planner: p, to: to, hash: hash}
 	for k := range kinds {
 		a.indexes[k] = sync.OnceValue(func() *index { return p.indexFor(indexKey{to, k}, size) })
 	}
@@ -141,7 +139,7 @@ func (a *arriving) proposal(f finding) leaderapi.Proposal {
 
 func (a *arriving) askKeeper(ctx context.Context) recode.Readiness {
 	keeper, ok := kept.Keeper(a.Cluster.Roster(), a.approved.MainBase)
-	if !ok || len(a.approved.Named()) > mostBasesAtHand || a.hasRival || a.shunned.Has(coder{keeper.ID, a.to.Repo}) {
+	if !ok || len(a.approved.Named()) > mostBasesAtHand || a.shunned.Has(coder{keeper.ID, a.to.Repo}) {
 		return recode.Later
 	}
 	ctx, cancel := context.WithTimeout(ctx, askWithin)
@@ -155,7 +153,7 @@ func (a *arriving) askKeeper(ctx context.Context) recode.Readiness {
 
 // Store implements upload.Patcher. The gateway has the bytes, so staging them plain is quicker than a long queue.
 func (a *arriving) Store(ctx context.Context, table bundle.Table, frames []byte, late func()) bundle.Ref {
-	return a.arrivingPace.watch(signs{leaderDelay: a.Cluster.Delay}, late, func() bundle.Ref { return a.store(ctx, table, frames) })
+	return a.arrivingPace.watch(a.Cluster.Delay, late, func() bundle.Ref { return a.store(ctx, table, frames) })
 }
 
 func (a *arriving) store(ctx context.Context, table bundle.Table, frames []byte) bundle.Ref {

@@ -1,23 +1,23 @@
 package patchplan
 
-// This file takes a bundle that `granary push` has sent as patches to the stager that keeps its base. It reads no file's bytes.
+// This file takes a bundle that `granary push` has sent as patches to a stager that holds its base. It reads no file's bytes.
 
 import (
 	"context"
 	"errors"
 	"log/slog"
-	"sync/atomic"
+	"slices"
 	"time"
 
 	"granary/internal/catalog"
 	"granary/internal/catalog/files"
-	"granary/internal/catalog/storage"
+	"granary/internal/clock"
 	"granary/internal/control/leaderapi"
 	"granary/internal/format/bundle"
 	"granary/internal/format/patch"
 	"granary/internal/format/xet"
+	"granary/internal/hedge"
 	"granary/internal/rpc"
-	"granary/internal/stager/hashrelay"
 	"granary/internal/stager/kept"
 	"granary/internal/stager/recode"
 	"granary/internal/upload"
@@ -28,59 +28,40 @@ const (
 	forwardWithin = 30 * time.Second
 	// leastForwarded is the size of the smallest bundle that is worth a pack.
 	leastForwarded = 256 << 10
-	// stagersTried is the base's keeper and those that would take its place. Two may have died, and still count as up.
-	stagersTried = storage.Copies
 )
 
 // Pushed is a bundle that has come as patches.
 type Pushed struct {
 	Hash xet.Hash
-	Body []byte     // which pushed.Parse has accepted
+	Body []byte     // which pushed.Parse has accepted; it may still be read after Forward has returned
 	Plan patch.Plan // by file
 	// Bases has the record of each file that the plan names, which the user may read.
 	Bases map[string]files.Located
 }
 
-// Forward has the bundle stored as a patch, and is to be run as an upload.Attempt. If it returns zero, the caller stages the bundle plain.
-func (p *Planner) Forward(ctx context.Context, to upload.Target, b Pushed, late func()) (ref bundle.Ref, receipt hashrelay.Receipt) {
+// Forward has the bundle stored as a patch. If it returns no generation, the caller stages the bundle plain. It fails only if time runs out.
+func (p *Planner) Forward(ctx context.Context, to upload.Target, b Pushed) (none recode.Stored, _ error) {
 	if p.isOff() || patch.Request(b.Plan).Len() < leastForwarded {
-		return ref, receipt
+		return none, nil
 	}
 	for _, base := range b.Bases {
 		if base.Repo != to.Repo {
-			return ref, receipt // Whether a fork may lean on its source is decided after the commit.
+			return none, nil // Whether a fork may lean on its source is decided after the commit.
 		}
 	}
-	var asked atomic.Pointer[string]
-	progressed := func() time.Time { return p.stagers.lastProgress(*asked.Load()) }
-	asked.Store(new(""))
-	ref = p.forwardPace.watch(signs{p.Cluster.Delay, progressed}, late, func() bundle.Ref {
-		limited, cancel := context.WithTimeout(ctx, forwardWithin)
-		defer cancel()
-		ref, err := p.sendToKeeper(limited, to, b, func(ctx context.Context, stager rpc.Peer, sent recode.Sent) (bundle.Ref, error) {
-			asked.Store(&stager.Name)
-			stored, err := p.send(ctx, stager, sent, b.Body)
-			receipt = stored.Receipt
-			return stored.Ref, err
-		})
-		if err != nil && !errors.Is(context.Cause(ctx), context.Canceled) {
-			slog.Warn("a bundle that came as patches is staged plain", "bundle", b.Hash.String(), "error", err)
-		}
-		return ref
-	})
-	return ref, receipt
-}
-
-func (p *Planner) send(ctx context.Context, stager rpc.Peer, sent recode.Sent, body []byte) (stored recode.Stored, err error) {
-	if p.Cluster.Has(catalog.PatchesHaveReceipts) {
-		return recode.StoreMethod.Call(ctx, p.Cluster.RPC, stager, recode.Sending{Sent: sent, BodyLen: int64(len(body))}, body)
+	ctx, cancel := context.WithTimeout(ctx, forwardWithin)
+	defer cancel()
+	stored, err := p.sendToHolders(ctx, to, b)
+	if err != nil && !errors.Is(ctx.Err(), context.Canceled) {
+		slog.Warn("a bundle that came as patches is staged plain", "bundle", b.Hash.String(), "error", err)
 	}
-	sent.Body = body
-	stored.Ref, err = recode.ReceiveMethod.Call(ctx, p.Cluster.RPC, stager, sent)
-	return stored, err
+	if err == nil {
+		return stored, nil
+	}
+	return none, ctx.Err()
 }
 
-func (p *Planner) sendToKeeper(ctx context.Context, to upload.Target, b Pushed, send func(context.Context, rpc.Peer, recode.Sent) (bundle.Ref, error)) (none bundle.Ref, _ error) {
+func (p *Planner) sendToHolders(ctx context.Context, to upload.Target, b Pushed) (none recode.Stored, _ error) {
 	plan, err := p.byBundle(ctx, b.Plan, b.Bases)
 	if err != nil {
 		return none, err
@@ -90,22 +71,84 @@ func (p *Planner) sendToKeeper(ctx context.Context, to upload.Target, b Pushed, 
 	if err != nil || gen == 0 {
 		return none, err
 	}
-	keeper, _ := kept.Keeper(p.Cluster.Roster(), gen)
-	if p.shunned.Has(coder{keeper.ID, sent.Repo}) {
-		return none, nil
-	}
-	defer p.shunIfOvertaken(ctx, coder{keeper.ID, sent.Repo})
-	return p.onKeeper(ctx, gen, func(ctx context.Context, stager rpc.Peer) (bundle.Ref, error) { return send(ctx, stager, sent) })
+	return p.place(ctx, gen, recode.Offered{Sent: sent, BodyLen: int64(len(b.Body)), MoreFor: b.moreFor()}, b.Body)
 }
 
-// onKeeper tries the keeper of a generation, and then the stagers that would take its place.
-func (p *Planner) onKeeper(ctx context.Context, gen uint64, store storing) (ref bundle.Ref, err error) {
-	stagers := kept.Successors(p.Cluster.Roster(), gen)
-	stagers = stagers[:min(len(stagers), stagersTried)]
-	for i, stager := range stagers {
-		if ref, err = p.callWhileUp(ctx, stager, i+1 < len(stagers), store); err == nil {
-			break
+// moreFor is the least time in which a trainer could hash the rest of the bundle's file, if that is as long as its base.
+func (b Pushed) moreFor() time.Duration {
+	const sha256PerSecond = 2e9
+	for _, s := range slices.Backward(b.Plan) {
+		if s.Base != "" {
+			left := max(b.Bases[s.Base].Size-s.BaseOffset-int64(s.Len), 0)
+			return time.Duration(float64(left) / sha256PerSecond * float64(time.Second))
 		}
 	}
-	return ref, err
+	return 0
+}
+
+// place runs a placing among the stagers that may hold a generation.
+func (p *Planner) place(ctx context.Context, gen uint64, bundle recode.Offered, body []byte) (recode.Stored, error) {
+	stagers, events := kept.Successors(p.Cluster.Roster(), gen), make(chan news)
+	race := &placing{experience: p.experience, leaderDelay: p.Cluster.Delay, signsOf: p.stagers.signsOf, untried: stagers[:min(len(stagers), stagersTried)]}
+	if !p.Cluster.Has(catalog.PatchesHaveReceipts) {
+		race.untried, race.lacking = nil, race.untried // They take no offers, and so no terms.
+	}
+	ctx, over := context.WithCancel(ctx)
+	defer over()
+	race.start = func(o *offer) {
+		report := func(n news) {
+			select {
+			case events <- n:
+			case <-ctx.Done():
+			}
+		}
+		offered := bundle
+		offered.IfIdle, offered.MayPass = o.ifIdle, o.mayPass
+		if o.ifHeld {
+			offered.IfHeld = gen
+		}
+		go func() {
+			stored, err := p.offer(ctx, o, offered, body, func(note rpc.Note) { report(news{of: o, note: note}) })
+			report(news{of: o, stored: stored, err: err})
+		}()
+	}
+	if err := hedge.Run(ctx, race, events, judgeEvery); err != nil {
+		return recode.Stored{}, err
+	}
+	return *race.result, nil
+}
+
+// offer makes an offer's call. When ctx ends, that is cancelled if it has been given the body, and is otherwise withdrawn.
+func (p *Planner) offer(ctx context.Context, o *offer, offered recode.Offered, body []byte, heard func(rpc.Note)) (stored recode.Stored, err error) {
+	calling, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	defer cancel()
+	bulk := make(chan []byte, 1)
+	go func() {
+		defer cancel()
+		isGiven := false
+		select {
+		case isGiven = <-o.verdict:
+		case <-ctx.Done():
+		}
+		if isGiven {
+			bulk <- body
+			<-ctx.Done()
+		} else {
+			close(bulk)
+			clock.Sleep(calling, silentFor)
+		}
+	}()
+	_, err = p.callWhileUp(calling, o.to, false, func(ctx context.Context, stager rpc.Peer) (_ bundle.Ref, err error) {
+		if p.Cluster.Has(catalog.PatchesHaveReceipts) {
+			stored, err = recode.StoreMethod.Call(ctx, p.Cluster.RPC, stager, offered, bulk, heard)
+		} else {
+			heard(rpc.Wanted)
+			offered.Body = <-bulk
+			if offered.Body != nil {
+				stored.Ref, err = recode.ReceiveMethod.Call(ctx, p.Cluster.RPC, stager, offered.Sent)
+			}
+		}
+		return stored.Ref, err
+	})
+	return stored, err
 }

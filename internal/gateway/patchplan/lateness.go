@@ -1,6 +1,6 @@
 package patchplan
 
-// This file decides when a patch is late, so that its bundle is staged plain beside it. That is costly, and no quicker if
+// This file decides when the patch of a bundle that came whole is late, so that the bundle is staged plain beside it. That is costly, and no quicker if
 // the whole hub is busy. So the patch is measured against the leader's answers and against other patches.
 
 import (
@@ -25,7 +25,7 @@ const (
 	lookEvery = 100 * time.Millisecond
 )
 
-// pace knows how long the patches of one kind of upload have taken lately.
+// pace knows how long such patches have taken lately.
 type pace struct {
 	mu      sync.Mutex
 	slowest time.Duration
@@ -47,15 +47,8 @@ func (p *pace) allows(began time.Time) bool {
 	return began.Sub(p.noted) < recentFor && time.Since(began) < 2*p.slowest
 }
 
-// signs show whether a patch that takes long is to blame. Neither makes a call.
-type signs struct {
-	leaderDelay func() time.Duration
-	// progressed, if set, is when its stager last got on with any patch. A patch that only queues there is not late.
-	progressed func() time.Time
-}
-
-// watch runs store, and calls late if that is at a standstill for too long.
-func (p *pace) watch(s signs, late func(), store func() bundle.Ref) bundle.Ref {
+// watch runs store, and calls late if that takes too long.
+func (p *pace) watch(leaderDelay func() time.Duration, late func(), store func() bundle.Ref) bundle.Ref {
 	var mu sync.Mutex
 	var look *time.Timer
 	began, ended := time.Now(), false
@@ -64,11 +57,9 @@ func (p *pace) watch(s signs, late func(), store func() bundle.Ref) bundle.Ref {
 	look = time.AfterFunc(patience, func() {
 		mu.Lock()
 		defer mu.Unlock()
-		delay := s.leaderDelay()
+		delay := leaderDelay()
 		if delay > leaderIsAway {
 			since = time.Now()
-		} else if s.progressed != nil && s.progressed().After(since) {
-			since = s.progressed()
 		}
 		switch {
 		case ended:

@@ -10,8 +10,8 @@ import (
 
 func TestAPatchIsLateOnlyIfTheRestOfTheHubIsQuicker(t *testing.T) {
 	for name, c := range map[string]struct {
-		leader, earlier, since, progressesFor, takes time.Duration
-		late                                         bool
+		leader, earlier, since, takes time.Duration
+		late                          bool
 	}{
 		"it is quick":                 {takes: time.Second},
 		"it alone is slow":            {earlier: time.Second / 2, takes: 2 * time.Second, late: true},
@@ -21,15 +21,12 @@ func TestAPatchIsLateOnlyIfTheRestOfTheHubIsQuicker(t *testing.T) {
 		"other patches are slow too":  {earlier: 5 * time.Second, takes: 9 * time.Second},
 		"it is far slower than those": {earlier: 5 * time.Second, takes: 11 * time.Second, late: true},
 		"those were long ago":         {earlier: 5 * time.Second, since: time.Minute, takes: 2 * time.Second, late: true},
-		"it queues on a busy stager":  {progressesFor: 20 * time.Second, takes: 21 * time.Second},
-		"that stager stops":           {progressesFor: 20 * time.Second, takes: 22 * time.Second, late: true},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			var p pace
 			isLate := func(takes time.Duration) bool {
-				late, stops := make(chan struct{}, 1), time.Now().Add(c.progressesFor)
-				progressed := func() time.Time { return time.Now().Add(min(time.Until(stops), 0)) }
-				p.watch(signs{func() time.Duration { return c.leader }, progressed}, func() { late <- struct{}{} }, func() bundle.Ref {
+				late := make(chan struct{}, 1)
+				p.watch(func() time.Duration { return c.leader }, func() { late <- struct{}{} }, func() bundle.Ref {
 					time.Sleep(takes)
 					return bundle.Ref{Gen: 1}
 				})

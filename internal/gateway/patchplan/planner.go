@@ -38,17 +38,18 @@ type Planner struct {
 	listings  listings
 	searching chan struct{} // has an element for each search of a staged bundle
 
-	arrivingPace, forwardPace pace
-	shunned                   hedge.Shuns[coder]
-	stagers                   stagerWatches
-	mainBases                 *memory.Cache[bundleGroup, mainBases]
+	arrivingPace pace
+	experience   *experience
+	shunned      hedge.Shuns[coder]
+	stagers      stagerWatches
+	mainBases    *memory.Cache[bundleGroup, mainBases]
 }
 
 // New returns a Planner.
 func New(cfg Config) *Planner {
 	return &Planner{Config: cfg, searching: make(chan struct{}, lateSearches), budget: memory.NewBudget(cfg.Memory / 3),
 		indexes: indexes{room: fair.NewPool(cfg.Memory / 3 * 2), byKey: map[indexKey]*index{}}, listings: listings{turns: fair.NewPool(listingsAtOnce)},
-		stagers: stagerWatches{byName: map[string]*stagerWatch{}}, mainBases: newMainBases()}
+		stagers: stagerWatches{byName: map[string]*stagerWatch{}}, mainBases: newMainBases(), experience: newExperience()}
 }
 
 func (p *Planner) isOff() bool { return p == nil }

@@ -3,6 +3,7 @@ package patchplan
 // This file watches the stagers that are storing this gateway's bundles. Each has one watch, however many bundles wait for it.
 
 import (
+	"cmp"
 	"context"
 	"sync"
 	"sync/atomic"
@@ -19,17 +20,20 @@ const (
 	// A stager that is storing a bundle is probed so often, and must answer within silentFor. Its stand-in has to fetch
 	// the base, so one that is merely busy is worth waiting for.
 	probeEvery, silentFor = 300 * time.Millisecond, 2500 * time.Millisecond
-	rosterEvery           = 100 * time.Millisecond
+	// Its pushed bundles are offered to other holders once it has left a probe unanswered for quietFor.
+	quietFor    = 500 * time.Millisecond
+	rosterEvery = 100 * time.Millisecond
 )
 
-// storing has a stager store a bundle as a patch.
-type storing func(context.Context, rpc.Peer) (bundle.Ref, error)
+// storeCall has a stager store a bundle as a patch.
+type storeCall func(context.Context, rpc.Peer) (bundle.Ref, error)
 
 // stagerWatch lasts while calls to its stager are under way.
 type stagerWatch struct {
 	stop       context.CancelFunc
 	calls      map[*call]bool // guarded by stagerWatches.mu
 	progressed atomic.Pointer[time.Time]
+	unanswered atomic.Pointer[time.Time] // when the first probe since its last answer was sent
 }
 
 type call struct {
@@ -44,20 +48,25 @@ type stagerWatches struct {
 
 func (w *stagerWatch) noteProgress() { w.progressed.Store(new(time.Now())) }
 
-// lastProgress is when a stager last stored a bundle for this gateway, or was found to have rebuilt bytes for any. It is zero
-// unless a call to it is under way.
-func (ws *stagerWatches) lastProgress(stager string) (at time.Time) {
+// stagerSigns are zero unless a call to the stager is under way.
+type stagerSigns struct {
+	progressed time.Time // when it last stored a bundle for this gateway, or was found to have rebuilt bytes for any
+	isSilent   bool
+}
+
+func (ws *stagerWatches) signsOf(stager string) (s stagerSigns) {
 	ws.mu.Lock()
 	defer ws.mu.Unlock()
-	if w := ws.byName[stager]; w != nil && w.progressed.Load() != nil {
-		at = *w.progressed.Load()
+	if w := ws.byName[stager]; w != nil {
+		asked := w.unanswered.Load()
+		s = stagerSigns{*cmp.Or(w.progressed.Load(), new(time.Time)), asked != nil && time.Since(*asked) > quietFor}
 	}
-	return at
+	return s
 }
 
 // callWhileUp gives up on a stager that is frozen, which would never fail by itself. That is when the leader finds it down, or
 // sooner if it answers no probe and another can take its place.
-func (p *Planner) callWhileUp(ctx context.Context, stager remote.Member, hasStandIn bool, store storing) (bundle.Ref, error) {
+func (p *Planner) callWhileUp(ctx context.Context, stager remote.Member, hasStandIn bool, store storeCall) (bundle.Ref, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	w, leave := p.joinWatch(stager, &call{cancel, hasStandIn})
@@ -117,9 +126,11 @@ func (p *Planner) watchRoster(ctx context.Context, stager remote.Member, w *stag
 func (p *Planner) probe(ctx context.Context, stager remote.Member, w *stagerWatch) {
 	for rebuilt := int64(-1); clock.Sleep(ctx, probeEvery) == nil; {
 		probing, end := context.WithTimeout(ctx, silentFor)
+		w.unanswered.CompareAndSwap(nil, new(time.Now()))
 		health, err := rpc.Probe.Call(probing, p.Cluster.RPC, stager.Peer(), struct{}{})
 		switch {
 		case err == nil:
+			w.unanswered.Store(nil)
 			if rebuilt >= 0 && health.Rebuilt != rebuilt {
 				w.noteProgress()
 			}

@@ -21,7 +21,7 @@ func TestHundredsOfBundlesShareTheProbesThatShowAStagersProgress(t *testing.T) {
 	p, progressed := New(Config{Cluster: control.Client(t, "gateway-0")}), make(chan struct{})
 	rpc.Probe.Handle(mux, func(context.Context, struct{}) (rpc.Health, error) {
 		n := probes.Add(1)
-		if seen := !p.stagers.lastProgress("stager-0").IsZero(); seen != (n > stillFor+1) {
+		if seen := !p.stagers.signsOf("stager-0").progressed.IsZero(); seen != (n > stillFor+1) {
 			t.Errorf("before probe %d, progress has been seen: %v", n, seen)
 		}
 		if n == stillFor+2 {

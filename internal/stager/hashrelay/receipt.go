@@ -9,6 +9,7 @@ package hashrelay
 import (
 	"context"
 	"slices"
+	"sync"
 
 	"granary/internal/catalog"
 	"granary/internal/format/bundle"
@@ -57,20 +58,36 @@ func (w *Worker) receipts(_ context.Context, hashes []xet.Hash) (all []Receipt, 
 // Collect asks for the receipts of bundles that other gateways have passed on. mainBases has the generation on which each leans
 // most. It calls take, from any goroutine, for those that come in time.
 func (c *Client) Collect(ctx context.Context, mainBases map[xet.Hash]uint64, take func(xet.Hash, Receipt)) {
-	roster, byKeeper := c.cluster.Roster(), map[catalog.NodeID][]xet.Hash{}
-	for hash, gen := range mainBases {
-		if keeper, ok := kept.Keeper(roster, gen); ok {
-			byKeeper[keeper.ID] = append(byKeeper[keeper.ID], hash)
+	var taken sync.Map
+	// A bundle is coded by its base's keeper, or else by one of the next few stagers.
+	for rank := range 2 * kept.HolderCount {
+		byStager := map[catalog.NodeID][]xet.Hash{}
+		for hash, gen := range mainBases {
+			if _, isTaken := taken.Load(hash); isTaken {
+				continue
+			} else if stagers := kept.Successors(c.cluster.Roster(), gen); rank < len(stagers) {
+				byStager[stagers[rank].ID] = append(byStager[stagers[rank].ID], hash)
+			}
 		}
+		c.collectFrom(ctx, byStager, func(hash xet.Hash, r Receipt) {
+			if r.Table != nil {
+				taken.Store(hash, true)
+				take(hash, r)
+			}
+		})
 	}
+}
+
+func (c *Client) collectFrom(ctx context.Context, byStager map[catalog.NodeID][]xet.Hash, take func(xet.Hash, Receipt)) {
+	roster := c.cluster.Roster()
 	type question struct {
-		keeper catalog.NodeID
+		stager catalog.NodeID
 		hashes []xet.Hash
 	}
 	var questions []question
-	for keeper, hashes := range byKeeper {
+	for stager, hashes := range byStager {
 		for some := range slices.Chunk(hashes, receiptsPerCall) {
-			questions = append(questions, question{keeper, some})
+			questions = append(questions, question{stager, some})
 		}
 	}
 	_ = parallel.For(ctx, len(questions), receiptCalls/2, func(ctx context.Context, i int) error {
@@ -78,15 +95,15 @@ func (c *Client) Collect(ctx context.Context, mainBases map[xet.Hash]uint64, tak
 			return err
 		}
 		defer c.collecting.Release(1)
-		keeper, _ := roster.Member(questions[i].keeper)
-		if c.shunned.Has(keeper.ID) {
+		stager, _ := roster.Member(questions[i].stager)
+		if c.shunned.Has(stager.ID) {
 			return nil
 		}
 		asking, cancel := context.WithTimeout(ctx, silentFor)
 		defer cancel()
-		receipts, err := receiptsMethod.Call(asking, c.cluster.RPC, keeper.Peer(), questions[i].hashes)
+		receipts, err := receiptsMethod.Call(asking, c.cluster.RPC, stager.Peer(), questions[i].hashes)
 		if err != nil && ctx.Err() == nil {
-			c.shun(keeper, asking.Err() != nil)
+			c.shun(stager, asking.Err() != nil)
 		}
 		for j := range min(len(receipts), len(questions[i].hashes)) {
 			take(questions[i].hashes[j], receipts[j])

@@ -10,6 +10,9 @@
 //   - A stager that fetches pages for a SHA-256 check keeps them.
 //   - A gateway sends it a bundle that a client has uploaded again, and a stager one that it has compacted.
 //
+// The stager that would take the keeper's place has an extra copy, while there is room that nothing else wants. The two are the
+// generation's holders, and either can code its patches. Uploads prefer it too, and package recode fills it between steps.
+//
 // A stager also retains the packs that it makes, and whatever else it has had to fetch for a patch. Nobody else looks for those.
 //
 // Shelf is the stager's side, and Client is everyone else's.
@@ -21,6 +24,7 @@ import (
 	"math/bits"
 	"slices"
 
+	"granary/internal/catalog"
 	"granary/internal/catalog/remote"
 	"granary/internal/catalog/storage"
 	"granary/internal/format/erasure"
@@ -46,6 +50,21 @@ func Successors(roster *remote.Roster, gen uint64) []remote.Member {
 	stagers := slices.DeleteFunc(roster.WithRole(storage.Stager), func(m remote.Member) bool { return !mayKeep(m) })
 	rendezvous.Rank(stagers, 0, func(m remote.Member) uint64 { return rendezvous.Score(uint64(m.ID), gen) })
 	return stagers
+}
+
+// HolderCount is how many stagers should have a base. Two let any one stager's work spread over all the others, and a third would not fit
+// in the staging that is usual.
+const HolderCount = 2
+
+// Holders lists the stagers that should have a copy of the generation: its keeper, and then those with an extra one.
+func Holders(roster *remote.Roster, gen uint64) []remote.Member {
+	stagers := Successors(roster, gen)
+	return stagers[:min(len(stagers), HolderCount)]
+}
+
+// IsHolder reports whether a stager is among the Holders.
+func IsHolder(roster *remote.Roster, gen uint64, stager catalog.NodeID) bool {
+	return slices.ContainsFunc(Holders(roster, gen), func(m remote.Member) bool { return m.ID == stager })
 }
 
 func mayKeep(m remote.Member) bool {

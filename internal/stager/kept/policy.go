@@ -21,21 +21,24 @@ const staleAfter = 6 * time.Hour
 //
 //  1. Spare pages, which only replaced versions used.
 //  2. Proven copies that no push has wanted within staleAfter, unless an unproven copy is older still.
-//  3. Unproven copies, the oldest first. During a surge the newest large ones go first, so that the surge's own bundles
+//  3. Extra copies, which the keeper has too. Those that no step has leaned on go first. But before the others go the unproven copies that
+//     are stale, and the packs that runs have left behind.
+//  4. Unproven copies, the oldest first. During a surge the newest large ones go first, so that the surge's own bundles
 //     flush out neither the first versions of models that came before it, nor the packs that the next steps will read.
-//  4. Proven copies that have been displaced before, so that a surge which comes and goes always takes the same
+//  5. Proven copies that have been displaced before, so that a surge which comes and goes always takes the same
 //     ones.
-//  5. The other proven copies, the least recently wanted first.
-//  6. The bases of patches, likewise.
+//  6. The other proven copies, the least recently wanted first.
+//  7. The bases of patches, likewise.
 //
 // Reading a copy does not change its rank, so pulls have no effect. Only an upload can evict the last three kinds. If
 // filling another copy could, then training runs that push in turn, and do not all fit, would each evict the next
-// one's checkpoint.
+// one's checkpoint. For the same reason no extra copy is filled in place of one that steps lean on.
 type policy struct {
 	copies map[uint64]*entry // by generation
 	// These list entries, oldest first. spare has the copies with spare pages. Each copy is also in one of the
-	// other four, of which returned has the proven copies that have been displaced before.
+	// others, of which returned has the proven copies that have been displaced before.
 	spare, unproven, returned, proven, bases list.List
+	extras, idleExtras                       list.List                        // the extra copies that steps have leaned on, and the others
 	large                                    int64                            // the least size of a copy that is taken for part of a bulk upload
 	basesSize                                int64                            // of the copies in bases
 	displaced                                *simplelru.LRU[uint64, struct{}] // the generations whose copies were last evicted
@@ -49,7 +52,7 @@ type entry struct {
 	spare      Pages
 	used       time.Time
 
-	queue          *list.List // the list that it is in: unproven, returned, proven or bases
+	queue          *list.List // the list that it is in, other than spare
 	place, inSpare *list.Element
 }
 
@@ -69,18 +72,22 @@ func (p *policy) add(gen uint64, now time.Time) *entry {
 
 // want notes that a push has built on a copy, which makes it proven.
 func (p *policy) want(e *entry, now time.Time, asBase bool) {
+	switch {
+	case asBase || e.queue == &p.bases:
+		p.move(e, &p.bases, now)
+	case e.displaced:
+		p.move(e, &p.returned, now)
+	default:
+		p.move(e, &p.proven, now)
+	}
+}
+
+// move makes a copy the newest of a list.
+func (p *policy) move(e *entry, to *list.List, now time.Time) {
 	size := e.size
 	p.resize(e, 0)
 	e.queue.Remove(e.place)
-	switch {
-	case asBase || e.queue == &p.bases:
-		e.queue = &p.bases
-	case e.displaced:
-		e.queue = &p.returned
-	default:
-		e.queue = &p.proven
-	}
-	e.used, e.place = now, e.queue.PushBack(e)
+	e.queue, e.used, e.place = to, now, to.PushBack(e)
 	p.resize(e, size)
 }
 
@@ -129,15 +136,12 @@ func (p *policy) remove(e *entry) {
 // victim returns the copy to evict from next, and which of its pages. The entry is nil if nothing may be evicted.
 // forUpload says that an upload needs the room, and not another copy.
 func (p *policy) victim(now time.Time, forUpload, surge bool) (*entry, Pages) {
-	if spare := oldest(&p.spare); spare != nil {
-		return spare, spare.spare
+	if e, pages := p.unused(now, p.idleExtras.Len()+p.extras.Len() > 0); e != nil {
+		return e, pages
+	} else if extra := oldest(&p.extras); extra != nil {
+		return extra, AllPages
 	}
 	unproven, returned, proven := oldest(&p.unproven), oldest(&p.returned), oldest(&p.proven)
-	for _, e := range []*entry{returned, proven} {
-		if e != nil && now.Sub(e.used) > staleAfter && (unproven == nil || e.used.Before(unproven.used)) {
-			return e, AllPages
-		}
-	}
 	if unproven == nil && forUpload {
 		return cmp.Or(returned, proven, oldest(&p.bases)), AllPages
 	}
@@ -145,6 +149,40 @@ func (p *policy) victim(now time.Time, forUpload, surge bool) (*entry, Pages) {
 		return cmp.Or(p.newestLarge(), unproven), AllPages
 	}
 	return unproven, AllPages
+}
+
+// unused is victim, for what no run will miss. forExtras includes the unproven copies that are worth less than an extra one.
+func (p *policy) unused(now time.Time, forExtras bool) (*entry, Pages) {
+	if spare := oldest(&p.spare); spare != nil {
+		return spare, spare.spare
+	}
+	unproven := oldest(&p.unproven)
+	isStale := func(e *entry) bool { return e != nil && now.Sub(e.used) > staleAfter }
+	for _, e := range []*entry{oldest(&p.extras), oldest(&p.returned), oldest(&p.proven)} {
+		if isStale(e) && (unproven == nil || e.used.Before(unproven.used)) {
+			return e, AllPages
+		}
+	}
+	if !forExtras {
+		return nil, AllPages
+	} else if isStale(unproven) {
+		return unproven, AllPages
+	}
+	return cmp.Or(p.leftBehind(), oldest(&p.idleExtras)), AllPages
+}
+
+// leftBehind returns a pack that was last read a step before any extra copy was, or nil.
+func (p *policy) leftBehind() *entry {
+	const earliest, longestStep = 1024, 30 * time.Second
+	extra := oldest(&p.extras)
+	for at, n := p.unproven.Front(), 0; extra != nil && at != nil && n < earliest; at, n = at.Next(), n+1 {
+		if e := at.Value.(*entry); extra.used.Sub(e.used) < longestStep {
+			break
+		} else if e.isForSteps || e.size < p.large {
+			return e
+		}
+	}
+	return nil
 }
 
 // newestLarge returns nil if none of the latest unproven copies is large.

@@ -29,7 +29,7 @@ var (
 	keptBytes = promauto.NewGauge(prometheus.GaugeOpts{Name: "granary_kept_bytes",
 		Help: "Idle staging room that holds copies of placed bundles."})
 	evictedBytes = promauto.NewCounterVec(prometheus.CounterOpts{Name: "granary_kept_evicted_bytes_total",
-		Help: "Bytes of kept copies given up for room: spare ones, which only replaced versions had, and wanted ones."}, []string{"kind"})
+		Help: "Bytes of kept copies given up for room: spare ones, which only replaced versions had, extra ones, which their keeper has too, and wanted ones."}, []string{"kind"})
 )
 
 const (
@@ -44,9 +44,12 @@ const (
 // Shelf stores the kept copies of one stager. It is the piece.Tenant of that stager's store.
 //
 // A copy is a sparse file that is named after its generation, and laid out like a staged copy. The file system knows
-// which parts of it exist, so reads need no lock, and a restart forgets only the advice, except which copies are bases.
+// which parts of it exist, so reads need no lock, and a restart forgets only the advice, except which copies are bases or extra.
 // Nothing is synced: whatever a crash leaves wrong fails its reader's check, and is written again.
 type Shelf struct {
+	// IsHolder, if it is set before the Shelf is used, reports whether this stager is among a generation's Holders.
+	IsHolder func(gen uint64) bool
+
 	store *piece.Store
 	dir   string
 	keeps func(gen uint64) bool
@@ -107,7 +110,8 @@ func (s *Shelf) Renew(gen uint64) {
 // Take implements piece.Tenant. It turns a staged copy into a kept one, if the shelf wants it. That includes
 // the copy of an upload that was abandoned, which stays until Forget is called.
 func (s *Shelf) Take(n piece.Name) {
-	if !s.Wants(n) {
+	isExtra := !s.Wants(n)
+	if isExtra && (n.Index != piece.Copy || s.IsHolder == nil || !s.IsHolder(n.Gen)) {
 		return
 	}
 	_ = s.change(func() error { // if this fails, the store deletes the piece
@@ -117,8 +121,47 @@ func (s *Shelf) Take(n piece.Name) {
 		e := s.policy.add(n.Gen, time.Now())
 		e.isForSteps = s.retained.Contains(n.Gen)
 		s.measure(e)
+		if isExtra && e.queue == &s.policy.unproven {
+			s.policy.move(e, &s.policy.idleExtras, e.used)
+			s.markForRestart(e)
+		}
 		return s.makeRoom(true)
 	})
+}
+
+// Hold says that a step has leaned on a base, whose copy is to be filled if it is not here. Unless this stager is the keeper, that is an extra
+// copy, and Hold returns piece.ErrFull if it would take the room of anything that is in use.
+func (s *Shelf) Hold(base bundle.Ref) error {
+	return s.change(func() error {
+		now := time.Now()
+		e := s.policy.add(base.Gen, now)
+		defer s.markForRestart(e)
+		if s.keeps(base.Gen) {
+			s.policy.want(e, now, true)
+			return nil
+		}
+		s.policy.move(e, &s.policy.extras, now)
+		lacking := base.Len() - e.size
+		if lacking <= 0 {
+			return nil
+		}
+		err := s.evict(lacking+writeSlack, func() (*entry, Pages) { return s.policy.unused(now, true) })
+		if err != nil && e.size == 0 {
+			s.policy.remove(e)
+		}
+		return err
+	})
+}
+
+// HasMost reports whether over half of a generation is here. It takes no lock.
+func (s *Shelf) HasMost(gen uint64) bool {
+	c, err := s.Open(gen)
+	if err != nil {
+		return false
+	}
+	defer c.Close()
+	info, err := c.Stat()
+	return err == nil && (onDisk(info) > info.Size()/2 || c.HoleAfter(0) > int(info.Size()/2))
 }
 
 // Generations lists the generations that have a copy here.
@@ -161,14 +204,17 @@ func (s *Shelf) Advise(advice []Advice) error {
 	})
 }
 
-// baseMode is the mode of a base's file. The others have 0o600.
-const baseMode = 0o700
+// These are the modes of the files of a base and of an extra copy. The others have 0o600.
+const baseMode, extraMode = 0o700, 0o640
 
 // markForRestart records in a copy's file how it ranks. A failure only costs the copy its rank at the next start.
 func (s *Shelf) markForRestart(e *entry) {
 	_ = os.Chtimes(s.path(e.gen), e.used, e.used)
-	if e.queue == &s.policy.bases {
+	switch e.queue {
+	case &s.policy.bases:
 		_ = os.Chmod(s.path(e.gen), baseMode)
+	case &s.policy.extras, &s.policy.idleExtras:
+		_ = os.Chmod(s.path(e.gen), extraMode)
 	}
 }
 
@@ -257,8 +303,11 @@ func (s *Shelf) load() error {
 	for _, info := range found {
 		if gen, err := strconv.ParseUint(info.Name(), 16, 64); err == nil && filepath.Base(s.path(gen)) == info.Name() {
 			e := s.policy.add(gen, info.ModTime())
-			if info.Mode().Perm() == baseMode {
+			switch info.Mode().Perm() {
+			case baseMode:
 				s.policy.want(e, info.ModTime(), true)
+			case extraMode:
+				s.policy.move(e, &s.policy.idleExtras, info.ModTime())
 			}
 			s.measure(e)
 		}
@@ -268,14 +317,21 @@ func (s *Shelf) load() error {
 
 // makeRoom evicts until the shelf fits in the store's idle room.
 func (s *Shelf) makeRoom(forUpload bool) error {
-	for room := s.store.IdleRoom(); s.Size() > room || len(s.policy.copies) > maxCopies; {
-		e, pages := s.policy.victim(time.Now(), forUpload, forUpload && s.inSurge())
+	return s.evict(0, func() (*entry, Pages) { return s.policy.victim(time.Now(), forUpload, forUpload && s.inSurge()) })
+}
+
+// evict gives up victims until the shelf fits in the store's idle room with so many bytes to spare.
+func (s *Shelf) evict(toSpare int64, victim func() (*entry, Pages)) error {
+	for room := s.store.IdleRoom() - toSpare; s.Size() > room || len(s.policy.copies) > maxCopies; {
+		e, pages := victim()
 		if e == nil {
 			return piece.ErrFull
 		}
 		kind, before := "wanted", s.Size()
 		if pages == e.spare {
 			kind = "spare"
+		} else if e.queue == &s.policy.extras || e.queue == &s.policy.idleExtras {
+			kind = "extra"
 		} else {
 			s.policy.displaced.Add(e.gen, struct{}{})
 		}

@@ -54,21 +54,21 @@ func (q requests) admit(next http.Handler) http.Handler {
 }
 
 // warmThenCold calls code with the user as the owner, and lets it ask no host. If it must, it is called again with coldOwner.
-func (q requests) warmThenCold(ctx context.Context, sent Sent, code func(ctx context.Context, owner uint64) error) error {
-	if err := code(bundleread.WithoutHosts(ctx), uint64(sent.User.Share())); !errors.Is(err, bundleread.ErrOnlyOnHosts) {
+func (q requests) warmThenCold(ctx context.Context, a *arrival, code func(ctx context.Context, owner uint64) error) error {
+	if err := code(bundleread.WithoutHosts(ctx), uint64(a.User.Share())); !errors.Is(err, bundleread.ErrOnlyOnHosts) {
 		return err
 	}
-	size := int64(len(sent.Body))
-	if !q.cold.TryAcquire(size) {
+	if !q.cold.TryAcquire(a.bodyLen) {
 		return errTooManyCold
 	}
-	defer q.cold.Release(size)
+	defer q.cold.Release(a.bodyLen)
 	return code(ctx, coldOwner)
 }
 
-// RegisterPatched adds the route of ReceiveMethod. The way is taken while a bundle is stored.
+// RegisterPatched adds the routes of StoreMethod, ReceiveMethod and holdMethod. The way is taken while a bundle is stored.
 func (r *Receiver) RegisterPatched(mux *http.ServeMux, way *rightofway.Way) {
 	r.registerStore(mux, way)
+	holdMethod.Handle(mux, r.holdings.hear)
 	admitted := http.NewServeMux()
 	ReceiveMethod.Handle(admitted, func(ctx context.Context, sent Sent) (bundle.Ref, error) {
 		defer way.Take()()

@@ -43,7 +43,7 @@ func TestPatchesThatWaitForHostsLeaveRoomForAWarmOne(t *testing.T) {
 		src, body := new(bundleread.Reader).Source(ctx), make([]byte, leastForRequests/40)
 		var refused atomic.Int64
 		for user := range 30 {
-			sent, tries := Sent{Body: body, Flow: upload.Flow{User: 100 + catalog.UserID(user)}}, 0
+			sent, tries := &arrival{Sent: Sent{Flow: upload.Flow{User: 100 + catalog.UserID(user)}}, bodyLen: int64(len(body))}, 0
 			go func() {
 				if errors.Is(q.warmThenCold(ctx, sent, func(ctx context.Context, owner uint64) error {
 					tries++

@@ -23,7 +23,7 @@ func TestASmallStepPassesALargeOneOfTheSameUser(t *testing.T) {
 		code := func(flow upload.Flow) {
 			task := r.newTask(r.backlog.add(flow, xet.MaxBundleDecoded), 1)
 			defer task.end()
-			must.Do(task.takePlace(t.Context()))
+			must.Do(task.takePlace(t.Context(), &arrival{}))
 			must.Do(task.spreader(t.Context(), src)(8, 10<<20, func(pack.Source, int) error {
 				time.Sleep(span)
 				return nil

@@ -1,7 +1,7 @@
 package recode
 
-// This file lets the bundles of one push that a stager is coding at the same time share a pack. A pack is recorded at once when the
-// push has no more bundles here, so neither a small push nor the end of a large one waits.
+// This file lets the bundles of one push share a pack. A pack is recorded at once when the push has no more bundles here, and may
+// have none to come. So neither a small push nor the end of a large one waits.
 
 import (
 	"context"
@@ -38,20 +38,21 @@ type batches struct {
 	recording, recorded, rebuilt int64
 }
 
-// batching is the state of a flow that has patches being made.
+// batching is the state of a flow that has patches being made, or waiting for more.
 type batching struct {
 	flow   upload.Flow
 	coding int    // how many
-	next   *batch // is nil only if there are none
+	next   *batch // is nil once it has neither
 }
 
 type batch struct {
-	opened  opening
-	patches []Patch
-	size    int
-	done    chan struct{} // is closed once the fields below are set
-	refs    []bundle.Ref
-	err     error
+	opened    opening
+	patches   []Patch
+	size      int
+	moreUntil time.Time     // the latest of its patches'
+	done      chan struct{} // is closed once the fields below are set
+	refs      []bundle.Ref
+	err       error
 }
 
 // add calls code, and records the patch together with those that the flow's other calls finish at about the same time.
@@ -66,7 +67,7 @@ func (bs *batches) add(ctx context.Context, flow upload.Flow, code func() (Patch
 		b, position = bs.join(f, p)
 	}
 	f.coding--
-	if f.coding == 0 || f.next.size >= bs.fullLen || len(f.next.patches) >= enoughMembers+min(f.coding, enoughMembers) {
+	if f.isOver() || f.next.size >= bs.fullLen || len(f.next.patches) >= enoughMembers+min(f.coding, enoughMembers) {
 		bs.close(f)
 	}
 	bs.mu.Unlock()
@@ -84,6 +85,9 @@ func (bs *batches) add(ctx context.Context, flow upload.Flow, code func() (Patch
 	}
 	return b.refs[position], nil
 }
+
+// isOver reports whether the next batch has nothing to wait for.
+func (f *batching) isOver() bool { return f.coding == 0 && !time.Now().Before(f.next.moreUntil) }
 
 func (bs *batches) begin(flow upload.Flow) *batching {
 	bs.mu.Lock()
@@ -106,14 +110,21 @@ func (bs *batches) join(f *batching, p Patch) (_ *batch, position int) {
 	}
 	b := f.next
 	b.patches, b.size = append(b.patches, p), b.size+p.Len()
-	if len(b.patches) == 1 {
-		time.AfterFunc(batchWait, func() {
+	closeAfter := func(wait time.Duration, isDue func() bool) {
+		time.AfterFunc(wait, func() {
 			bs.mu.Lock()
 			defer bs.mu.Unlock()
-			if f.next == b {
+			if f.next == b && isDue() {
 				bs.close(f)
 			}
 		})
+	}
+	if len(b.patches) == 1 {
+		closeAfter(batchWait, func() bool { return true })
+	}
+	if p.moreUntil.After(b.moreUntil) {
+		b.moreUntil = p.moreUntil
+		closeAfter(min(time.Until(p.moreUntil), batchWait), f.isOver)
 	}
 	return b, len(b.patches) - 1
 }

@@ -79,6 +79,28 @@ func TestAPackWaitsOnlyForBundlesThatAreBeingCoded(t *testing.T) {
 	}
 }
 
+func TestBundlesThatComeOneByOneFillPacksWhileMoreAreToCome(t *testing.T) {
+	const bundles, apart = 100, 35 * time.Millisecond
+	synctest.Test(t, func(t *testing.T) {
+		packer, ends := new(countingPacker), time.Now().Add(bundles*apart)
+		bs := batches{packer: packer, fullLen: fullPack, flows: map[upload.Flow]*batching{}}
+		var senders sync.WaitGroup
+		for range bundles {
+			time.Sleep(apart)
+			senders.Go(func() {
+				_, _ = bs.add(t.Context(), upload.Flow{}, func() (Patch, error) {
+					return Patch{Member: new(pack.Member), moreUntil: time.Now().Add(time.Until(ends) / 2)}, nil
+				})
+			})
+		}
+		senders.Wait()
+		synctest.Wait()
+		if time.Now().After(ends) || len(packer.members) > bundles/enoughMembers+3 || packer.unused != 0 || len(bs.flows) > 0 {
+			t.Errorf("packs of %v ended %v after the last patch, and left %d generations open", packer.members, time.Since(ends), packer.unused)
+		}
+	})
+}
+
 // stuckPacker records each pack when it is told to.
 type stuckPacker struct {
 	countingPacker

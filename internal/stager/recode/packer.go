@@ -40,7 +40,8 @@ type Patch struct {
 	// Foreign has the repository of each base that was not taken from the pack's own.
 	Foreign map[xet.Hash]catalog.RepoID
 
-	looksSafe bool // no carrier was weak when it was looked up
+	looksSafe bool      // no carrier was weak when it was looked up
+	moreUntil time.Time // its push will go on until then at least
 }
 
 // packer records packs. It is safe for concurrent use.

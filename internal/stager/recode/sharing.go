@@ -44,15 +44,6 @@ func (r *Receiver) newTask(w work, owner uint64) *task {
 	return &task{r, w, owner, &reservation{pool: r.patches, user: owner, rank: w.left}, func() {}}
 }
 
-// takePlace waits until the bundle is among the next to be coded. The place is given back when its last span begins, or by leave.
-func (t *task) takePlace(ctx context.Context) error {
-	err := t.places.AcquireRanked(ctx, t.owner, 1, t.left)
-	if err == nil {
-		t.leave = sync.OnceFunc(func() { t.places.Release(t.owner, 1) })
-	}
-	return err
-}
-
 // gather is src.Gather, within the memory for fetches.
 func (t *task) gather(ctx context.Context, src *bundleread.Source, needs []pack.Base) (end func(), _ error) {
 	fetched := reservation{pool: t.fetches, user: t.owner, rank: t.left}

@@ -1,0 +1,245 @@
+package patchplan
+
+// This file decides which stager codes a pushed bundle. It is offered to its base's keeper, and to the next holder if it has to wait.
+// The first that has a place for it gets the body, and the other offers are withdrawn. So the stagers' own queues share the work out,
+// and gateways need not know of each other.
+//
+// A bundle that is late after that is offered again, and the first answer counts. Only an idle stager takes it while the first is getting on, so
+// equally busy stagers repeat nothing. One that lacks the base is made to fetch it only when no other is getting on.
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"granary/internal/catalog/remote"
+	"granary/internal/hedge"
+	"granary/internal/rpc"
+	"granary/internal/stager/kept"
+	"granary/internal/stager/recode"
+)
+
+const (
+	// stagersTried is the holders, and those that were the holders before stagers were added or would be if they died.
+	stagersTried = 2 * kept.HolderCount
+	// An offer is made to the next stager too if the first has not answered within answerWithin, or has queued it for moveAfter. A
+	// bundle costs least where its previous version was coded.
+	answerWithin, moveAfter = 150 * time.Millisecond, 300 * time.Millisecond
+	// Coding and storing are each late after so many times the usual, and never sooner than these.
+	timesUsual                = 2
+	leastCoding, leastStoring = 400 * time.Millisecond, 1500 * time.Millisecond
+	// A stager that has to fetch the base has so many times the patience.
+	coldPatience = 3
+	judgeEvery   = 50 * time.Millisecond
+)
+
+// stage is how far a stager has come with an offer.
+type stage uint8
+
+const (
+	unanswered stage = iota
+	queued
+	coding
+	storing
+)
+
+// terms are those of recode.Offered.
+type terms struct{ ifHeld, ifIdle, mayPass bool }
+
+// offer is a call that is under way. It may have been withdrawn.
+type offer struct {
+	to remote.Member
+	terms
+	stage   stage
+	since   time.Time // when it reached its stage
+	verdict chan bool // gets whether the body is to be sent
+}
+
+// news is a note on an offer, or its end.
+type news struct {
+	of     *offer
+	note   rpc.Note
+	stored recode.Stored
+	err    error
+}
+
+// usual is the time that some work has taken lately. It is safe for concurrent use.
+type usual struct{ mean atomic.Int64 }
+
+func (u *usual) note(took time.Duration) {
+	if !u.mean.CompareAndSwap(0, int64(took)) {
+		u.mean.Add((int64(took) - u.mean.Load()) / 16)
+	}
+}
+
+// limit is when such work is late.
+func (u *usual) limit(least time.Duration) time.Duration {
+	if u.mean.Load() == 0 {
+		return max(patience, least)
+	}
+	return max(timesUsual*time.Duration(u.mean.Load()), least)
+}
+
+// experience is what a gateway's placings share.
+type experience struct {
+	coding, storing usual
+	repeats         hedge.Budget // for bundles whose stager is getting on with others
+}
+
+func newExperience() *experience {
+	return &experience{repeats: hedge.Budget{Spares: 1, Per: 5, Burst: 16}}
+}
+
+// placing is the offers of one bundle. It is a hedge.Race.
+type placing struct {
+	*experience
+	leaderDelay func() time.Duration
+	signsOf     func(stager string) stagerSigns
+	start       func(*offer) // makes the call, whose news must come to Handle
+
+	untried, lacking []remote.Member // the best first
+	open             []*offer
+	hasBegun         bool
+	leaderAwayAt     time.Time
+	failure          error
+	result           *recode.Stored
+}
+
+func (p *placing) Done() bool { return p.result != nil }
+
+func (p *placing) Judge() error {
+	if p.leaderDelay() > leaderIsAway {
+		p.leaderAwayAt = time.Now()
+	}
+	return nil
+}
+
+// Plan makes another offer if all that are open are late.
+func (p *placing) Plan(context.Context) error {
+	var moving, isTaken int
+	for _, o := range p.open {
+		if !p.isStuck(o) && !p.signsOf(o.to.Name).isSilent {
+			if !p.isLate(o) {
+				return nil
+			} else if o.stage != unanswered {
+				moving++
+			}
+		}
+		if o.stage >= coding {
+			isTaken++
+		}
+	}
+	switch {
+	case moving >= kept.HolderCount:
+	case len(p.untried) > 0:
+		if isTaken == 0 || moving == 0 || p.repeats.Spend() {
+			p.offerTo(&p.untried, terms{ifHeld: true, ifIdle: moving > 0, mayPass: !p.hasBegun})
+		}
+	case slices.ContainsFunc(p.open, func(o *offer) bool { return !p.isStuck(o) }):
+	case len(p.lacking) > 0:
+		p.offerTo(&p.lacking, terms{})
+	case len(p.open) == 0:
+		return errors.Join(errors.New("no stager takes it"), p.failure)
+	}
+	return nil
+}
+
+// offerTo takes the first stager that is not silent from a list.
+func (p *placing) offerTo(stagers *[]remote.Member, t terms) {
+	i := max(slices.IndexFunc(*stagers, func(m remote.Member) bool { return !p.signsOf(m.Name).isSilent }), 0)
+	o := &offer{to: (*stagers)[i], terms: t, since: time.Now(), verdict: make(chan bool, 1)}
+	*stagers, p.open = slices.Delete(*stagers, i, i+1), append(p.open, o)
+	p.hasBegun = true
+	p.start(o)
+}
+
+// waited leaves out the time in which no stager could have got on.
+func (p *placing) waited(since time.Time) time.Duration {
+	return min(time.Since(since), time.Since(p.leaderAwayAt))
+}
+
+func (p *placing) isLate(o *offer) bool {
+	switch o.stage {
+	case unanswered:
+		return time.Since(o.since) > answerWithin
+	case queued:
+		return time.Since(o.since) > moveAfter
+	case coding:
+		return o.ifHeld && p.waited(o.since) > p.coding.limit(leastCoding)
+	}
+	return p.waited(o.since) > p.storing.limit(leastStoring)
+}
+
+// isStuck reports whether the offer's stager gets on with no bundle at all.
+func (p *placing) isStuck(o *offer) bool {
+	signs, limit := p.signsOf(o.to.Name), patience+roundTrips*p.leaderDelay()
+	if !o.ifHeld && !signs.isSilent {
+		limit *= coldPatience
+	}
+	return min(p.waited(o.since), p.waited(signs.progressed)) > limit
+}
+
+func (p *placing) Handle(_ context.Context, n news) (replan bool, _ error) {
+	o := n.of
+	if !slices.Contains(p.open, o) {
+		return false, nil
+	}
+	switch n.note {
+	case "":
+		p.end(n)
+		return true, nil
+	case recode.Queued:
+		o.stage = queued
+	case rpc.Wanted:
+		p.give(o)
+	case recode.Coded:
+		if o.stage == coding && o.ifHeld {
+			p.coding.note(time.Since(o.since))
+		}
+		o.stage = storing
+	}
+	o.since = time.Now()
+	return false, nil
+}
+
+// give sends the body, and withdraws the offers that have not been taken. Their stagers are the first to be asked again.
+func (p *placing) give(to *offer) {
+	if slices.ContainsFunc(p.open, func(o *offer) bool { return o.stage >= coding }) {
+		hedge.LateCoder.Count(1)
+	} else if len(p.open) > 1 && to != p.open[0] {
+		hedge.LateQueue.Count(1)
+	}
+	to.stage = coding
+	to.verdict <- true
+	var withdrawn []remote.Member
+	p.open = slices.DeleteFunc(p.open, func(o *offer) bool {
+		if o.stage < coding {
+			o.verdict <- false
+			withdrawn = append(withdrawn, o.to)
+		}
+		return o.stage < coding
+	})
+	p.untried = append(withdrawn, p.untried...)
+}
+
+func (p *placing) end(n news) {
+	p.open = slices.DeleteFunc(p.open, func(o *offer) bool { return o == n.of })
+	switch {
+	case n.err != nil:
+		p.failure = n.err
+	case n.stored.Passed:
+		p.untried = slices.Insert(p.untried, min(1, len(p.untried)), n.of.to)
+	case n.stored.NotHeld:
+		p.lacking = append(p.lacking, n.of.to)
+	case n.stored.Ref.Gen != 0:
+		if n.of.stage == storing {
+			p.storing.note(time.Since(n.of.since))
+		}
+		p.repeats.Earn(1)
+		p.result = &n.stored
+	case !slices.ContainsFunc(p.open, func(o *offer) bool { return o.stage >= coding && !p.isStuck(o) }):
+		p.result = &n.stored // Any other stager would leave it plain too.
+	}
+}
