@@ -27,7 +27,7 @@ type pullCmd struct {
 	Name        string        `placeholder:"NAME" help:"What 'granary status' calls this server (default: its host name)."`
 	Follow      bool          `help:"Keep running, and pull again whenever the revision moves."`
 	Keep        *int          `placeholder:"N" help:"Leave in the cache the last N revisions that this has pulled. Without it, a follower removes the oldest only to make room."`
-	Exec        string        `placeholder:"COMMAND" help:"Run this shell command after each switch, with GRANARY_COMMIT and GRANARY_PATH set. If it fails, this server counts as failed."`
+	Exec        string        `placeholder:"COMMAND" help:"Run this shell command after each switch, with GRANARY_COMMIT, GRANARY_PATH, GRANARY_STEP and GRANARY_PREVIOUS_COMMIT set. If it fails, this server counts as failed."`
 	ExecTimeout time.Duration `default:"15m" placeholder:"TIME" help:"How long that command may take (default: 15m)."`
 	JSON        bool          `help:"Print a line of JSON for each pull."`
 }

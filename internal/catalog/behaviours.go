@@ -281,4 +281,6 @@ const (
 	StepsSayIfTheyArePrepared = V8
 	// CommitsAreDeclared has each upload's commit record all the files that it named: see revisions/declared.go.
 	CommitsAreDeclared = V8
+	// HeadsHaveSteps tells followers the training step that a commit's title gives.
+	HeadsHaveSteps = V8
 )

@@ -107,3 +107,30 @@ func TestABranchsFollowerLeavesTheCacheToOthersWhileItWaitsForItsReload(t *testi
 	server.next(last)
 	server.says("undisturbed")
 }
+
+func TestATagsNextReleaseLetsTheReloadEndAndTellsItsStep(t *testing.T) {
+	c, dir := start(t), t.TempDir()
+	push := func(title, script string) contents {
+		folder := t.TempDir()
+		must(t, os.WriteFile(filepath.Join(folder, "reload"), []byte(script), 0o600))
+		_, err := c.Granary("push", repo, folder, "--message", title)
+		must(t, err)
+		releaseProd(t, c, "main")
+		return contents{"reload": []byte(script)}
+	}
+	const tell = `echo "loaded <$GRANARY_STEP> after <$GRANARY_PREVIOUS_COMMIT>"`
+	slow := push("Training in progress, step 500", `until [ -e go ]; do sleep 0.1; done; `+tell)
+	server := newPuller(t, c, cluster.Current).follow("--revision=prod", "--no-peers", ownScriptIn(dir))
+	first := server.next(slow)
+	failing := push("Step 501", tell+"; false")
+	server.await("the next release's files", func() bool {
+		snapshots, _ := os.ReadDir(filepath.Dir(first.Path))
+		return len(snapshots) == 2
+	})
+	must(t, os.WriteFile(filepath.Join(dir, "go"), nil, 0o600))
+	server.next(failing)
+	server.next(push("Fix a misstep 3 days old", tell))
+	server.says("loaded <500> after <>")
+	server.says("loaded <501> after <" + first.Commit + ">")
+	server.says("loaded <> after <>")
+}

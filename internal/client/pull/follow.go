@@ -92,9 +92,6 @@ func (p *Puller) follow(ctx context.Context, pulled func(Result) error) error {
 		case <-f.reload.ended():
 			f.reloadErr, f.reload, f.reportIsOld = f.reload.err, nil, true
 			f.reloadEnded = time.Now()
-			if f.reloadErr != nil && ctx.Err() == nil {
-				f.Say(fmt.Sprintf("Commit %s is in place, but %v", f.live.Commit, f.reloadErr))
-			}
 		}
 	}
 	return nil
@@ -193,6 +190,7 @@ func (f *follower) switchTo(ctx context.Context, seen progress.Head, preview *hu
 		f.failed(ctx, &f.pullRetry, seen.Commit, seen.Serial, err)
 		return nil
 	}
+	result.Step = brought.head.Step
 	reloads := f.needsReload(brought, before)
 	f.live.release()
 	f.live, f.result = brought, result

@@ -75,6 +75,7 @@ type Progress struct{ Done, Total atomic.Int64 }
 // Result describes a finished pull.
 type Result struct {
 	Commit  string  `json:"commit"`
+	Step    string  `json:"step,omitempty"` // as in progress.Head
 	Path    string  `json:"path"`
 	Bytes   Bytes   `json:"bytes"`
 	Seconds Seconds `json:"seconds"`

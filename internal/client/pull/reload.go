@@ -19,12 +19,19 @@ import (
 func (p *Puller) ReloadBy(command string, timeout time.Duration, server string) {
 	id := sha256.Sum256(fmt.Appendf(nil, "%q %q", server, command))
 	p.seat = &folder.Seat{Server: fmt.Sprintf("%x", id[:8]), Loaded: p.lastLoaded}
+	previous := "" // the commit of the command's last run, if that has succeeded
 	p.Reload = func(ctx context.Context, r Result) error {
 		ctx, cancel := context.WithTimeoutCause(ctx, timeout, fmt.Errorf("it had not ended after %v", timeout))
 		defer cancel()
+		if previous == r.Commit { // Its files have been mended, so the server may have loaded anything.
+			previous = ""
+		}
+		env := []string{"GRANARY_COMMIT=" + r.Commit, "GRANARY_PATH=" + r.Path, "GRANARY_STEP=" + r.Step, "GRANARY_PREVIOUS_COMMIT=" + previous}
+		previous = ""
 		// The next command may have to wait for this one, and must then have time left.
-		err := keeper.Run(ctx, command, []string{"GRANARY_COMMIT=" + r.Commit, "GRANARY_PATH=" + r.Path}, p.seat.Turns(), timeout/2)
+		err := keeper.Run(ctx, command, env, p.seat.Turns(), timeout/2)
 		if err == nil {
+			previous = r.Commit
 			return nil
 		} else if errors.Is(err, context.Cause(ctx)) {
 			return fmt.Errorf("the command of --exec was stopped: %w", err)
@@ -49,7 +56,9 @@ func (p *Puller) startReload(ctx context.Context, result Result, head progress.H
 	r := &reload{head: head, done: make(chan struct{})}
 	r.cancel = inBackground(ctx, func(ctx context.Context) {
 		defer close(r.done)
-		r.err = p.reloadNow(ctx, result)
+		if r.err = p.reloadNow(ctx, result); r.err != nil && ctx.Err() == nil {
+			p.Say(fmt.Sprintf("Commit %s is in place, but %v", result.Commit, r.err))
+		}
 	})
 	return r
 }
@@ -71,10 +80,10 @@ func (r *reload) isRunning() bool {
 	}
 }
 
-// holdsUp reports whether a switch to a pulled commit must wait for the reload. It must only on a branch that has advanced: a
-// command that hangs on a bad release must not hold up the one that mends it.
+// holdsUp reports whether a switch to a pulled commit must wait for the reload. If it stopped that, a server would
+// never finish one while commits come quickly. But a command that hangs on a withdrawn release must not hold up the rollback.
 func (r *reload) holdsUp(pulled progress.Head) bool {
-	return r.isRunning() && !pulled.Tag && !pulled.Withdraws(r.head)
+	return r.isRunning() && !pulled.Withdraws(r.head)
 }
 
 func (r *reload) stop() {
@@ -88,6 +97,8 @@ func (p *Puller) ReloadAfter(ctx context.Context, result Result) error {
 	if p.Reload == nil {
 		return nil
 	}
+	head, _ := p.Hub.Head(ctx, result.Commit) // The files are in place, so they are loaded even if the hub cannot tell their step.
+	result.Step = head.Step
 	err := p.reloadNow(ctx, result)
 	p.reporter.end(result.Bytes, false, err)
 	p.trimAfterReload(ctx, p.last, "")

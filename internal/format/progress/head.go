@@ -22,6 +22,7 @@ type Head struct {
 	Tag      bool   `json:"tag,omitempty"`      // the revision is a tag
 	Prepared string `json:"prepared,omitempty"` // the commit that its followers are to hold ready
 	Serial   uint64 `json:"serial,omitempty"`   // identifies its last release or preparation
+	Step     string `json:"step,omitempty"`     // the number of Commit's training step, if its title gives one
 }
 
 // Withdraws reports whether a server must no longer switch to the commit of an earlier head.

@@ -24,7 +24,7 @@ import (
 // HeadOf returns a head of the repository as followers get it.
 func HeadOf(repo catalog.RepoID, h releasing.Head) progress.Head {
 	return progress.Head{Commit: IDOrNone(h.Commit), Unfinished: h.Unfinished, Course: fmt.Sprintf("%d.%d", repo, h.Course),
-		Tag: h.IsTag, Prepared: IDOrNone(h.Prepared), Serial: h.Serial}
+		Tag: h.IsTag, Prepared: IDOrNone(h.Prepared), Serial: h.Serial, Step: h.Step}
 }
 
 // IDOrNone returns a commit's id as text, which is empty for the zero id.

@@ -3,6 +3,7 @@ package releasing
 // This file has what is stored about a released tag, and the queries that read it.
 
 import (
+	"regexp"
 	"strings"
 
 	"granary/internal/catalog"
@@ -100,7 +101,10 @@ type Head struct {
 	IsTag    bool
 	Prepared gitobj.Oid // these two are as in Record
 	Serial   uint64
+	Step     string `cbor:",omitzero" since:"8"` // the number of the training step that the commit's title gives, as in "Step 500"
 }
+
+var stepInTitle = regexp.MustCompile(`(?:^|[^A-Za-z])[Ss]tep[-_=: ]{0,2}([0-9]{1,18})\b`)
 
 // Run implements Query.
 func (q GetHead) Run(v *catalog.View) (h Head, _ error) {
@@ -110,6 +114,9 @@ func (q GetHead) Run(v *catalog.View) (h Head, _ error) {
 	}
 	upload, _ := revisions.UnfinishedAt(v, q.Repo, at.ID)
 	h.Commit, h.Unfinished = at.ID, upload.Path()
+	if match := stepInTitle.FindStringSubmatch(at.Summary); match != nil && v.Has(catalog.HeadsHaveSteps) {
+		h.Step = match[1]
+	}
 	ref, _ := revisions.FindRef(v, q.Repo, q.Rev)
 	var tag Tag
 	if name, isTag := strings.CutPrefix(ref.Name, refname.TagPrefix); isTag {
