@@ -41,6 +41,7 @@ func (w *lastWalk) keepStretch(stretch stretch) {
 		}
 		later = append(later, s)
 	}
+	w.keepTurns(stretch, &doubt)
 	if doubt.Uploads > 0 {
 		w.doubts[stretch.branch] = doubt
 	}

@@ -150,6 +150,9 @@ func TestWhatARuleTakes(t *testing.T) {
 		"weights and states that die in turn":      {last(1), "m.pt=1, o.bin=o1, o.bin=o2, m.pt=3, o.bin=o4, m.pt=5", ""},
 		"results are no pieces":                    {last(1), "m.pt=1, r.mp4=r1, m.pt=2, r.mp4=r2, m.pt=3, r.mp4=r3", "1 2 r1"},
 		"two models that take turns":               {last(1), "x/m.pt=1, y/m.pt=y1, x/m.pt=2, y/m.pt=y2, x/m.pt=3, y/m.pt=y3", "1 2 y1"},
+		"then each step lacks a piece":             {last(2), "x/m=1, y/o=o1, x/m=2, y/o=o2, x/m=3, y/o=o3, y/o=o4, x/m=5, y/o=o6, x/m=7, y/o=o8, x/m=9, y/o=oa, x/m=b", "1 5 o4 o6"},
+		"two later runs of turns are as long":      {last(1), "x/m=1, y/o=o1, x/m=2, y/o=o2, y/o=o3, x/m=3, y/o=o4, x/m=4, x/m=5, y/o=o5, x/m=6, y/o=o6", "1 2 5 o1 o2 o3"},
+		"turns, and then whole checkpoints":        {last(1), "x/m=1, y/o=o1, x/m=2, y/o=o2, y/o=o3, x/m=4 y/o=o4, x/m=5 y/o=o5", "1 2 4 o1 o2 o3 o4"},
 		"a frozen file of another kind is lost":    {last(1), "m.pt=1 v.bin=v, m.pt=2, m.pt=3, -v.bin m.pt=4", "2 3"},
 		"weights that become smaller, and results": {last(1), "a=larger-weights, s:s1, a=2, s:s2, a=3, s:s3, a=4, s:s4, a=5, s:s5", "2 3 4"},
 		"bare numbers in the folder of a seed":     {last(1), "41/1/a=1, -41 41/2/a=2, -41 41/3/a=3", ""},
@@ -329,7 +332,9 @@ func TestARuleSaysWhereItKeepsMore(t *testing.T) {
 	const lacks = "too few later ones name all the same files at about the same size, such as %q. " +
 		"Give each checkpoint the same paths, apart from a step as in step-500/, or purge what you no longer need"
 	for commits, want := range map[string][]retention.Doubt{
-		"a=1, a=2, a=3, a=4":                                 nil,
+		"a=1, a=2, a=3, a=4": nil,
+		"x/a=1, y/a=2, x/a=3, y/a=4, y/a=5, x/a=6, y/a=7": {{Branch: "main", Uploads: 3, Why: `"x/a" and "y/a" were sent in turns, and then not, ` +
+			"so they may be pieces of steps that failed. Send each checkpoint in one upload, or purge what you no longer need"}},
 		"x/a=1, y/a=2, z/a=3":                                nil,
 		"a=1 s:s, a=2, a=3, a=4":                             {{Branch: "main", Uploads: 1, Why: fmt.Sprintf(lacks, "s")}},
 		"1/a=1, @run -1 2/a=2, @run -2 3/a=3, @run -3 4/a=4": {{Branch: "run", Uploads: 1, Why: fmt.Sprintf(lacks, "2/a")}},

@@ -8,7 +8,8 @@ package retention
 // Everything else can only keep more. A checkpoint that is not whole does not count: see complete.go. If other large files have
 // come into an upload's folders since the versions that it replaced, later checkpoints must name those too. A tag names them.
 // And an upload that stays keeps the next one too, if that has replaced none of its large files. So it does with those after that,
-// until some large file comes round again, since they may be the other ranks of its step.
+// until some large file comes round again, since they may be the other ranks of its step. Uploads that took turns stay if one
+// has then missed its turn: see turns.go.
 
 import (
 	"maps"
