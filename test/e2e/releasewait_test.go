@@ -80,3 +80,39 @@ func TestAFollowerThatWaitsForItsCacheIsAtWork(t *testing.T) {
 	releaseProd(t, c, "--wait")
 	ofTag.next(second)
 }
+
+func TestAReleaseGoesByAllThatEitherClientHasNamed(t *testing.T) {
+	c, dir := start(t), t.TempDir()
+	upload := func(flags ...string) {
+		_, err := c.Client(cluster.Current).HF(append([]string{"upload", repo, dir, "."}, flags...)...)
+		must(t, err)
+	}
+	isRefused := func() {
+		t.Helper()
+		_, err := c.Granary("release", repo, "prod", "main")
+		refused(t, err, `"a-frozen.pt", which the push`)
+	}
+	files := contents{"a-frozen.pt": noise(0, 1000)}
+	for i := range 600 { // The stock client sends so many in several commits, most of which then change nothing.
+		files[fmt.Sprintf("b-%03d.txt", i)] = []byte("a sample")
+	}
+	step := func(n byte) {
+		files["model.pt"] = noise(n, 1000)
+		files.write(t, dir)
+	}
+	for n := range byte(3) {
+		step(1 + n)
+		upload()
+		releaseProd(t, c, "main")
+	}
+	step(4)
+	upload("--exclude=a-frozen.pt")
+	isRefused()
+	upload()
+	releaseProd(t, c, "main")
+	step(5)
+	granary(t, c, "push", repo, dir, "--exclude=a-frozen.pt")
+	isRefused()
+	granary(t, c, "push", repo, dir)
+	releaseProd(t, c, "main")
+}

@@ -14,6 +14,7 @@ type Age struct {
 	Written uint64 // a number that rises with each commit, of the one that last changed the file
 	Served  bool   // servers have the same file already
 	Upload  uint64 // names the upload of that commit, if it took several
+	Size    int64
 }
 
 // isBefore reports whether the file is from an earlier push than another.
@@ -24,19 +25,15 @@ func (a Age) isBefore(other Age) bool {
 // weightSet is one file of weights, or all the shards that stand for it.
 type weightSet struct {
 	names []string // in order
-	Age            // of the newest of them. The set is served if all of them are.
+	Age            // of the newest of them. The set is served if all of them are, and has the size of all.
 }
 
 func (s weightSet) isSafetensors() bool { return path.Ext(s.names[0]) == ".safetensors" }
 
-// Converted reports whether some safetensors and some archives of torch, all given by their paths, hold one model.
-// configured says that the config.json beside them is no newer than the safetensors, so those have all the layers that it asks for.
-type Converted func(safetensors, archives []string, configured bool) (bool, error)
-
 // hides reports whether a loader takes the set in place of newer weights of its family, and so gets another model. Loaders differ on
 // whether they prefer a single file or shards, but all prefer safetensors. One model is often uploaded in both formats, one after
 // the other, which only its tensors show. If servers have both sets already, a release changes nothing about which they load.
-func (s weightSet) hides(newer weightSet, files map[string]Age, converted Converted) (bool, error) {
+func (s weightSet) hides(newer weightSet, files map[string]Age, r Revision) (bool, error) {
 	switch {
 	case !s.isBefore(newer.Age):
 		return false, nil
@@ -46,64 +43,35 @@ func (s weightSet) hides(newer weightSet, files map[string]Age, converted Conver
 		return false, nil
 	}
 	config, exists := files[path.Join(path.Dir(s.names[0]), "config.json")]
-	same, err := converted(s.names, newer.names, exists && config.Written <= s.Written)
+	same, err := r.Converted(s.names, newer.names, exists && config.Written <= s.Written)
 	return !same, err
+}
+
+// Revision answers what Outdated needs to know beyond the ages of the files.
+type Revision interface {
+	// Converted reports whether some safetensors and some archives of torch, all given by their paths, hold one model.
+	// configured says that the config.json beside them is no newer than the safetensors, so those have all the layers that it asks for.
+	Converted(safetensors, archives []string, configured bool) (bool, error)
+	// Named reports whether the push that wrote some weights, or a later one, has named another file too, or may have.
+	Named(by Age, name string) (bool, error)
+	// Replaced returns the age of the version that a file took the place of. It is zero if none is known.
+	Replaced(name string) (Age, error)
+	// Tensors lists the names of a file's tensors, or none if its format does not show them.
+	Tensors(name string) ([]string, error)
 }
 
 // Outdated returns a clause that names weights which a loader would use although they are older than others beside them.
 // It returns "" if there are none. files has the age of each file of a revision, by its path.
-func Outdated(files map[string]Age, converted Converted, named Named) (string, error) {
+func Outdated(files map[string]Age, r Revision) (string, error) {
 	sets := weightSets(files)
-	if clause, err := hidden(sets, files, converted); clause != "" || err != nil {
+	if clause, err := hidden(sets, files, r); clause != "" || err != nil {
 		return clause, err
 	}
-	return leftOver(sets, named)
-}
-
-// Named reports whether the push that wrote some weights, or a later one, has named another file too, or may have.
-type Named func(by Age, name string) (bool, error)
-
-// leftOver names weights that the last push of a model into their folder did not name. An adapter is no model, and neither is an
-// export that came after it. An archive of torch may be either, so it counts only against others of its format.
-// If servers have both already, a release changes nothing about which they load.
-func leftOver(sets []weightSet, named Named) (string, error) {
-	type place struct{ folder, format string } // without a format for a model that counts against all
-	last := map[place]weightSet{}
-	sets = slices.DeleteFunc(slices.Clone(sets), func(s weightSet) bool { return IsAdapter(s.names[0]) })
-	for _, s := range sets {
-		at := place{path.Dir(s.names[0]), Format(s.names[0])}
-		if at.format == UsualFormat || at.format == distributedShard {
-			at.format = ""
-		} else if !endings[at.format].isTorch {
-			continue
-		}
-		if s.Written > last[at].Written {
-			last[at] = s
-		}
-	}
-	for _, old := range sets {
-		for _, format := range []string{"", Format(old.names[0])} {
-			newer, exists := last[place{path.Dir(old.names[0]), format}]
-			// Those of one family have been judged by which of them a loader prefers.
-			if !exists || !old.isBefore(newer.Age) || old.Served && newer.Served || Family(old.names[0]) == Family(newer.names[0]) {
-				continue
-			}
-			if format != "" && digits.ReplaceAllString(old.names[0], "0") == digits.ReplaceAllString(newer.names[0], "0") {
-				continue // They may be those of two ranks, which push apart.
-			}
-			if isNamed, err := named(newer.Age, old.names[0]); err != nil {
-				return "", err
-			} else if !isNamed {
-				return fmt.Sprintf("a loader may open %s, which the push of the newer %s did not name. "+
-					"If they belong together, push both again along with any new or changed file", firstOf(old.names), firstOf(newer.names)), nil
-			}
-		}
-	}
-	return "", nil
+	return leftOver(sets, r)
 }
 
 // hidden names weights that a loader prefers to newer ones, even if the last push has sent them again.
-func hidden(sets []weightSet, files map[string]Age, converted Converted) (string, error) {
+func hidden(sets []weightSet, files map[string]Age, r Revision) (string, error) {
 	families := map[string][]weightSet{}
 	for _, s := range sets {
 		families[Family(s.names[0])] = append(families[Family(s.names[0])], s)
@@ -117,7 +85,7 @@ func hidden(sets []weightSet, files map[string]Age, converted Converted) (string
 		}
 		for _, newer := range families[family] {
 			for _, old := range families[family] {
-				if hides, err := old.hides(newer, files, converted); err != nil {
+				if hides, err := old.hides(newer, files, r); err != nil {
 					return "", err
 				} else if hides {
 					return fmt.Sprintf("a loader may open %s in place of the newer %s", firstOf(old.names), firstOf(newer.names)), nil
@@ -148,11 +116,11 @@ func weightSets(files map[string]Age) (sets []weightSet) {
 			continue
 		}
 		s := &sets[i]
-		served := s.Served && age.Served
+		served, size := s.Served && age.Served, s.Size+age.Size
 		if age.Written >= s.Written {
 			s.Age = age
 		}
-		s.names, s.Served = append(s.names, name), served
+		s.names, s.Served, s.Size = append(s.names, name), served, size
 	}
 	return sets
 }

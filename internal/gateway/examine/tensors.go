@@ -83,6 +83,20 @@ func SameModel(ctx context.Context, safe, archives []Weights, mayShare bool) (bo
 	return err == nil, err
 }
 
+// TensorNames lists the tensors of safetensors or of an archive of torch. It returns none for any other file.
+func TensorNames(ctx context.Context, file Weights, isSafetensors bool) ([]string, error) {
+	if err := memory.Use(ctx, listingMemory); err != nil {
+		return nil, err
+	}
+	defer memory.Done(ctx, listingMemory)
+	list := inArchive
+	if isSafetensors {
+		list = inSafetensors
+	}
+	found, err := listTensors(ctx, []Weights{file}, list)
+	return slices.Collect(maps.Keys(found)), err
+}
+
 // aliasesIn returns all the names of each tensor that has several in its archive, by each of them.
 func aliasesIn(archives map[string]tensor) map[string][]string {
 	type place struct {

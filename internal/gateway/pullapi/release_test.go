@@ -3,6 +3,7 @@ package pullapi
 import (
 	"bytes"
 	"cmp"
+	"encoding/binary"
 	"encoding/json"
 	"fmt"
 	"net/http"
@@ -50,8 +51,8 @@ func (r *releaser) commit(stage committing.Stage, paths ...string) {
 	ingesttest.Do(r.Rig, cmd)
 }
 
-func (r *releaser) change(c trees.Change) {
-	ingesttest.Do(r.Rig, committing.MakeCommit{User: r.Ann.User, Repo: r.Ann.Repo, Rev: "main", Summary: "upload", Changes: []trees.Change{c}})
+func (r *releaser) change(c ...trees.Change) {
+	ingesttest.Do(r.Rig, committing.MakeCommit{User: r.Ann.User, Repo: r.Ann.Repo, Rev: "main", Summary: "upload", Changes: c})
 }
 
 func indexOf(path, shard string) trees.Change {
@@ -108,7 +109,14 @@ func TestWeightsThatTheLastPushDidNotNameNeedForce(t *testing.T) {
 	r.commit(0, "more-notes.txt")
 	passes("a commit after that")
 	r.commit(0, "c.safetensors")
-	r.needsForce("push both again along with any new or changed file. If no server needs the older ones, delete just those")
+	r.needsForce("push both again. If no server needs the older ones, delete just those")
+	r.commit(0, "c.safetensors", "notes.txt")
+	r.needsForce("did not name")
+	r.commit(0, "consolidated.safetensors", "a.safetensors", "b.safetensors", "c.safetensors")
+	r.commit(0, "notes.txt")
+	passes("a push of all the files that changes nothing")
+	r.commit(0, "d.safetensors")
+	r.needsForce("did not name")
 }
 
 func TestAnyPartOfAnUploadMayNameFrozenWeights(t *testing.T) {
@@ -129,6 +137,64 @@ func TestAnyPartOfAnUploadMayNameFrozenWeights(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAnUploadOfSeveralCommitsMustNameOlderWeights(t *testing.T) {
+	for _, parts := range [][][]string{
+		{{"old.txt"}, {"model.safetensors"}},
+		{{"model.safetensors"}, {"old.txt"}},
+		{{"new.txt"}, {"model.safetensors"}, {"newer.txt"}},
+	} {
+		t.Run(fmt.Sprint(parts), func(t *testing.T) {
+			r := newReleaser(t)
+			r.commit(0, "consolidated.safetensors", "old.txt")
+			r.commit(0, "consolidated.safetensors") // This push is none of the parts.
+			ingesttest.Do(r.Rig, committing.Announce{Preupload: committing.Preupload{User: r.Ann.User, Repo: r.Ann.Repo, Rev: "main", Paths: slices.Concat(parts...)}})
+			for _, part := range parts {
+				r.commit(committing.AsAnnounced, part...)
+			}
+			r.needsForce("did not name")
+		})
+	}
+}
+
+func TestRanksMayPushApartButLeaveNoFileBehind(t *testing.T) {
+	const first, second = "consolidated.00.pth", "consolidated.01.pth"
+	// Each word is a push, with the step of each rank's file, or a dash if it does not have that.
+	for pushes, passes := range map[string]bool{"1- -1": true, "1- -1 -2 2-": true, "11 2- -2": true, "1- -1 2- -1 3-": true, "11 2-": false, "1- -1 2- 3-": false} {
+		t.Run(pushes, func(t *testing.T) {
+			r := newReleaser(t)
+			for push := range strings.FieldsSeq(pushes) {
+				var changes []trees.Change
+				for rank, path := range []string{first, second} {
+					if push[rank] != '-' {
+						changes = append(changes, trees.Change{Path: path, Kind: trees.Inline, Content: []byte("the weights of step " + push[rank:rank+1])})
+					}
+				}
+				r.change(changes...)
+			}
+			if !passes {
+				r.needsForce(second)
+			} else if status, text := r.release(false); status != 200 {
+				t.Errorf("%d %s", status, text)
+			}
+		})
+	}
+}
+
+func TestTensorsTellAnAdapterFromAMergedModel(t *testing.T) {
+	r := newReleaser(t)
+	put := func(path, tensor string) {
+		header := fmt.Sprintf(`{%q:{"dtype":"U8","shape":[1],"data_offsets":[0,1]}}`, tensor)
+		r.change(trees.Change{Path: path, Kind: trees.Inline, Content: append(binary.LittleEndian.AppendUint64(nil, uint64(len(header))), header+"w"...)})
+	}
+	put("model.safetensors", "q.weight")
+	put("lora.safetensors", "q.lora_A.weight")
+	if status, text := r.release(false); status != 200 {
+		t.Errorf("%d %s", status, text)
+	}
+	put("lora-merged.safetensors", "q.weight")
+	r.needsForce("did not name")
 }
 
 func TestServersKeepWeightsThatNoNameShows(t *testing.T) {

@@ -5,7 +5,6 @@ package pullapi
 import (
 	"maps"
 	"slices"
-	"sync"
 
 	"granary/internal/catalog"
 	"granary/internal/catalog/repos"
@@ -15,7 +14,6 @@ import (
 	"granary/internal/format/checkpoint"
 	"granary/internal/format/gitobj"
 	"granary/internal/gateway/api"
-	"granary/internal/gateway/examine"
 	"granary/internal/gateway/reporead"
 )
 
@@ -48,7 +46,7 @@ func (c *call) checkServersGetTheModel(reader reporead.Reader, at revisions.Comm
 	for e := range entries {
 		ownBulk.add(e)
 		if !checkpoint.IsSidecar(e.Name) {
-			files[e.Name] = checkpoint.Age{Written: e.Seq, Served: served[e.Name] == e.SHA256}
+			files[e.Name] = checkpoint.Age{Written: e.Seq, Served: served[e.Name] == e.SHA256, Size: e.Size}
 		}
 	}
 	commits, err := noteUploads(reader, at, files)
@@ -69,18 +67,8 @@ func (c *call) checkServersGetTheModel(reader reporead.Reader, at revisions.Comm
 		return api.Invalid("%s has no weights, so servers would lose %q and get nothing in its place. "+
 			"Release the branch or commit that the model was pushed to, %s", at.ID, lost, orForce)
 	}
-	outdated, err := checkpoint.Outdated(files, func(safetensors, archives []string, configured bool) (bool, error) {
-		safe, err := openWeights(reader, at, safetensors)
-		if err != nil {
-			return false, err
-		}
-		others, err := openWeights(reader, at, archives)
-		if err != nil {
-			return false, err
-		}
-		defer api.KeepUndecided(c.w, atWorkEvery)() // Reading a large model twice takes longer than a client bears silence.
-		return examine.SameModel(reader.Request.Context(), safe, others, configured)
-	}, namedIn(reader, at, commits))
+	defer api.KeepUndecided(c.w, atWorkEvery)() // Reading a large model twice takes longer than a client bears silence.
+	outdated, err := checkpoint.Outdated(files, &candidate{reader: reader, at: at, files: files, wrote: commits, histories: map[gitobj.Oid][]revisions.Commit{}})
 	if err != nil || outdated == "" {
 		return err
 	}
@@ -103,36 +91,6 @@ func (b *bulk) add(e *trees.TreeEntry) {
 	}
 }
 
-// namedIn goes by what the commit that wrote some weights has declared, and those since, as far as one page of history reaches.
-// commits has those that wrote at's weights, by Seq.
-func namedIn(reader reporead.Reader, at revisions.Commit, commits map[uint64]revisions.Commit) checkpoint.Named {
-	read := map[gitobj.Oid]revisions.Commit{at.ID: at}
-	history := sync.OnceValues(func() ([]revisions.Commit, error) {
-		return api.Fresh(reader.Lookup, browsing.History{Repo: reader.Repo, From: at.ID})
-	})
-	return func(by checkpoint.Age, name string) (_ bool, err error) {
-		// An upload of several commits may have named the file in a part that changed nothing, of which there is no record.
-		c, exists := commits[by.Written]
-		if !exists || by.Upload != 0 {
-			return true, nil
-		}
-		full, isRead := read[c.ID]
-		if !isRead {
-			if full, err = api.Fresh(reader.Lookup, revisions.Resolve{Repo: reader.Repo, Rev: c.ID.String()}); err != nil {
-				return false, err
-			}
-			read[c.ID] = full
-		}
-		hash := revisions.HashPath(name)
-		names := func(c revisions.Commit) bool { return c.Seq >= by.Written && slices.Contains(c.Unchanged, hash) }
-		if !full.Declared || names(full) || names(at) {
-			return true, nil
-		}
-		recent, err := history()
-		return slices.ContainsFunc(recent, names), err
-	}
-}
-
 // noteUploads sets the Upload of each of a commit's weights. It returns the commits that wrote them, by Seq.
 func noteUploads(reader reporead.Reader, at revisions.Commit, files map[string]checkpoint.Age) (map[uint64]revisions.Commit, error) {
 	all := map[uint64]revisions.Commit{}
@@ -150,24 +108,11 @@ func noteUploads(reader reporead.Reader, at revisions.Commit, files map[string]c
 		maps.Copy(all, commits)
 		for seq, commit := range commits {
 			for _, name := range weights[seq] {
-				files[name] = checkpoint.Age{Written: seq, Served: files[name].Served, Upload: commit.Upload}
+				age := files[name]
+				age.Upload = commit.Upload
+				files[name] = age
 			}
 		}
-	}
-	return all, nil
-}
-
-func openWeights(reader reporead.Reader, at revisions.Commit, paths []string) (all []examine.Weights, _ error) {
-	for _, path := range paths {
-		e, err := reader.Stat(at, path)
-		if err != nil {
-			return nil, err
-		}
-		send, err := reader.Open(e)
-		if err != nil {
-			return nil, err
-		}
-		all = append(all, examine.Weights{Size: e.Size, Send: send})
 	}
 	return all, nil
 }

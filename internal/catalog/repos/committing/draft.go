@@ -2,6 +2,7 @@ package committing
 
 import (
 	"crypto/sha256"
+	"slices"
 	"time"
 
 	"granary/internal/catalog"
@@ -64,6 +65,10 @@ func (d Draft) Write(tx *catalog.Tx, repo *repos.Repo) (revisions.Commit, error)
 	if root.Page == head.Root {
 		repos.Put(tx, *repo)
 		d.markStage(tx, repo.ID, head.ID)
+		// A request that has only come twice has no announcement, and says nothing of what has been pushed since.
+		if d.declares && (d.applied == nil || d.progress.ID != 0) && !d.isOutsiders(tx, *repo) {
+			revisions.NoteResent(tx, repo.ID, head, next.Upload, slices.Concat(d.Changes, d.applied))
+		}
 		return head, nil
 	}
 	if !f.HasFile(root.Page, repos.CardPath) {

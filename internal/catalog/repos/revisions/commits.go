@@ -36,6 +36,8 @@ type Commit struct {
 	Declared bool `cbor:",omitzero" since:"8"`
 	// Unchanged lists files that were sent for it, and that its parent had already. Version 7 recorded them only for `granary push`.
 	Unchanged []PathHash `cbor:",omitzero" since:"7"`
+	// Resent lists files that later requests have sent, which changed nothing and so made no commit: see resent.go.
+	Resent Resent `cbor:",omitzero" since:"8"`
 	// Upload is the ID of the Upload that it belongs to, if that takes several commits.
 	Upload uint64 `cbor:",omitzero" since:"7"`
 	// SquashOf is the full name of the branch whose history it has replaced.
