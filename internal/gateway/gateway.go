@@ -108,6 +108,7 @@ type Gateway struct {
 	tracker *tracker.Tracker
 	board   *rollout.Board
 	watcher *rollout.Watcher
+	reach   *reach.Watcher
 	mirror  *mirror.Server // nil without an upstream
 
 	joined     context.Context // done once the gateway has joined
@@ -118,6 +119,7 @@ type Gateway struct {
 func New(cfg Config) (g *Gateway, err error) {
 	cfg.Self.BootID = rand.Uint64() | 1
 	g = &Gateway{cfg: cfg, watcher: rollout.NewWatcher(rollout.CatalogOf(cfg.Cluster))}
+	g.reach = reach.New(cfg.Cluster)
 	g.joined, g.markJoined = context.WithCancel(context.Background())
 	cacheMemory, uploadMemory, heap := SplitMemory(cfg.Memory, cfg.CacheSize)
 	cfg.Cluster.LimitCache(int(heap / 12))
@@ -195,6 +197,7 @@ func (g *Gateway) onceJoined(next http.Handler) http.Handler {
 
 // Stopping answers the requests that only wait for news, since the gateway is about to stop.
 func (g *Gateway) Stopping() {
+	g.reach.Stopping()
 	g.watcher.Stop()
 	g.pulls.Stop()
 	if g.mirror != nil {
@@ -232,7 +235,7 @@ func (g *Gateway) Run(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return g.cfg.Cluster.Run(ctx) })
 	group.Go(func() error { return g.cache.Run(ctx) })
-	group.Go(func() error { return reach.New(g.cfg.Cluster).Run(ctx) })
+	group.Go(func() error { return g.reach.Run(ctx) })
 	group.Go(func() error { return g.board.Run(ctx) })
 	group.Go(func() error { return g.board.Measure(ctx, g.cfg.Cluster) })
 	group.Go(func() error { return g.watcher.Run(ctx) })

@@ -32,8 +32,9 @@ type Watcher struct {
 	roster func() *remote.Roster
 	ping   func(context.Context, rpc.Peer) bool
 
-	mu    sync.Mutex
-	reach remote.Reach
+	mu         sync.Mutex
+	reach      remote.Reach
+	isStopping bool
 }
 
 // New returns a Watcher, and sends what it finds with c's heartbeats.
@@ -50,7 +51,17 @@ func newWatcher(roster func() *remote.Roster, ping func(context.Context, rpc.Pee
 func (w *Watcher) current() remote.Reach {
 	w.mu.Lock()
 	defer w.mu.Unlock()
+	if w.isStopping {
+		return remote.Reach{Lacks: w.reach.Lacks, Doubts: remote.Stagers | remote.Hosts}
+	}
 	return w.reach
+}
+
+// Stopping has the gateway claim no role from now on, so that no other steps aside for it.
+func (w *Watcher) Stopping() {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.isStopping = true
 }
 
 // Run watches until ctx ends.

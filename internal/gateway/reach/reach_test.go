@@ -89,6 +89,19 @@ func TestOneBadLookIsNoProof(t *testing.T) {
 	})
 }
 
+func TestNoGatewayStepsAsideForOneThatIsStopping(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w, _ := watchFleet(t)
+		cutOff := remote.Reach{Lacks: remote.Stagers, Doubts: remote.Stagers}
+		before := w.current()
+		w.Stopping()
+		time.Sleep(2 * pause)
+		if !before.Beats(cutOff) || w.current().Beats(cutOff) {
+			t.Errorf("it reported %+v, and once it was stopping %+v", before, w.current())
+		}
+	})
+}
+
 func TestStagersThatRestartInTurnAreNoCut(t *testing.T) {
 	// The first of four stagers is listed as down, so each look finds only two that answer.
 	for name, c := range map[string]struct {

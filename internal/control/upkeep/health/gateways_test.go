@@ -3,6 +3,7 @@ package health
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"granary/internal/catalog"
 	"granary/internal/catalog/remote"
@@ -36,6 +37,21 @@ func TestAGatewayStepsAsideOnlyForABetterOne(t *testing.T) {
 		}
 		if !slices.Equal(got, c.want) {
 			t.Errorf("%s: they are cut from %q, want %q", name, got, c.want)
+		}
+	}
+}
+
+func TestTheGatewayThatLooksLastAfterAnOutageDoesNotStepAside(t *testing.T) {
+	first, last, began := &vitals{}, &vitals{}, time.Now()
+	l := &Liveness{nodes: map[catalog.NodeID]*vitals{1: first, 2: last}}
+	last.noteReach(&remote.Reach{Lacks: remote.Stagers, Doubts: remote.Stagers}, began)
+	for _, c := range []struct {
+		after        time.Duration
+		doubts, want remote.Stores
+	}{{0, 0, remote.Stagers}, {time.Second, remote.Stagers, 0}, {2 * time.Second, 0, 0}, {8 * time.Second, 0, 0}, {time.Second + settleTime, 0, remote.Stagers}} {
+		first.noteReach(&remote.Reach{Doubts: c.doubts}, began.Add(c.after))
+		if cut, _ := l.cutFrom(last); cut != c.want {
+			t.Errorf("after %v it is cut from %q, want %q", c.after, cut, c.want)
 		}
 	}
 }

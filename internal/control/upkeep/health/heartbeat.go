@@ -43,7 +43,7 @@ func (m *Monitor) Heartbeat(ctx context.Context, beat remote.Heartbeat) (remote.
 		}
 		if n.Role == storage.Gateway { // a heartbeat shows that a gateway is alive, even if probes cannot reach it
 			n.excused = time.Now()
-			n.reach = reach
+			n.noteReach(reach, n.excused)
 		}
 		n.reports, n.load, n.clockOffset = beat.Reports, load, beat.ClockOffset
 	}

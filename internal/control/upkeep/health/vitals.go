@@ -43,6 +43,7 @@ type vitals struct {
 	reports       map[string]cbor.RawMessage
 	load          uint64        // see leaderapi.LoadReport
 	reach         *remote.Reach // nil unless it is a gateway that reports one
+	reachDoubted  [2]time.Time  // when it last doubted each of storeRoles
 	hasClusterKey bool
 	clockOffset   time.Duration
 
