@@ -20,7 +20,8 @@ func init() {
 	addCommand(pulling, "release", "Move a tag in one step, and wait for the servers that follow it.", &releaseCmd{})
 }
 
-const askEvery = 100 * time.Millisecond
+// A wait asks at most once in askEvery, and ever less often, since a large fleet always has news and each answer takes a count of all.
+const askEvery = 5 * time.Millisecond
 
 // Prepare takes the pull out of the release that follows it: a follower with 400 MB then switched in 0.09 s. It is off because it
 // leaves the tag, so it needs a second command. Use it when a fleet must switch together. journal/releases.md has the figures.
@@ -29,12 +30,13 @@ type releaseCmd struct {
 	Tag      string `arg:"" help:"Such as prod."`
 	Revision string `arg:"" optional:"" help:"The branch, tag or commit id to release. Without it or --back, this shows how far the tag's followers are."`
 	repoType
-	Back    bool          `xor:"kind" help:"Withdraw the present release, and return to the one before it."`
-	Prepare bool          `xor:"kind" help:"Leave the tag, and have its followers fetch and check the revision beside the live one."`
-	Force   bool          `help:"Release a revision although it has no weights, older ones beside the newest, or only part of an upload."`
-	Wait    bool          `help:"Return once every follower has switched or prepared. Fail if some do not, naming them, or if there is none."`
-	Timeout time.Duration `default:"1h" placeholder:"TIME" help:"The longest to --wait for followers that are still at work (default: 1h)."`
-	JSON    bool          `help:"Print the state of the tag and its followers as JSON."`
+	Back     bool           `xor:"kind" help:"Withdraw the present release, and return to the one before it."`
+	Prepare  bool           `xor:"kind" help:"Leave the tag, and have its followers fetch and check the revision beside the live one."`
+	Force    bool           `help:"Release a revision although it has no weights, older ones beside the newest, or only part of an upload."`
+	Wait     bool           `help:"Return once every follower has switched or prepared. Fail if some do not, naming them, or if there is none."`
+	MinReady rollout.Quorum `placeholder:"N|N%" help:"End the --wait as soon as this many followers have finished, or this share of them, and name the rest."`
+	Timeout  time.Duration  `default:"1h" placeholder:"TIME" help:"The longest to --wait for followers that are still at work (default: 1h)."`
+	JSON     bool           `help:"Print the state of the tag and its followers as JSON."`
 }
 
 func (*releaseCmd) Help() string {
@@ -46,6 +48,8 @@ func (c *releaseCmd) Validate() error {
 		return errors.New("give either a revision or --back")
 	} else if c.Prepare && c.Revision == "" {
 		return errors.New("--prepare needs a revision")
+	} else if !c.Wait && c.MinReady != (rollout.Quorum{}) {
+		return errors.New("--min-ready needs --wait")
 	}
 	return nil
 }
@@ -74,7 +78,7 @@ func (c *releaseCmd) Run(ctx context.Context) error {
 			return err
 		}
 	}
-	wait := &rollout.Wait{Commit: commit, Prepares: c.Prepare, IsNewTag: isNew, Timeout: c.Timeout}
+	wait := &rollout.Wait{Commit: commit, Prepares: c.Prepare, IsNewTag: isNew, Timeout: c.Timeout, MinReady: c.MinReady}
 	if c.Wait {
 		status, err = c.await(ctx, hub, wait)
 	} else if c.JSON {
@@ -121,9 +125,17 @@ func (c *releaseCmd) await(ctx context.Context, hub *hubcall.Client, wait *rollo
 	news.Store("")
 	defer waiting(func() string { return fmt.Sprint("Waiting: ", news.Load()) })()
 	// Stragglers can take megabytes, so they are asked for only when the wait seems to be over.
-	for began, seemsOver := time.Now(), false; ; {
+	for began, seemsOver, cursor := time.Now(), false, ""; ; {
 		var status rollout.TagStatus
-		if err := hub.TagStatus(ctx, c.Tag, !seemsOver, &status); err != nil {
+		var err error
+		asked := time.Now()
+		if seemsOver {
+			err = hub.TagStatus(ctx, c.Tag, false, &status)
+		} else {
+			err = hub.NextTagCounts(ctx, c.Tag, cursor, &status)
+			cursor = status.Cursor
+		}
+		if err != nil {
 			return status, fmt.Errorf("cannot tell how far the followers are: %w", err)
 		}
 		fleet, err := wait.Fleet(status)
@@ -142,7 +154,7 @@ func (c *releaseCmd) await(ctx context.Context, hub *hubcall.Client, wait *rollo
 		if isOver {
 			continue
 		}
-		if err := clock.Sleep(ctx, min(askEvery+time.Since(began)/100, time.Second)); err != nil {
+		if err := clock.Sleep(ctx, min(askEvery+time.Since(began)/100, time.Second)-time.Since(asked)); err != nil {
 			return status, err
 		}
 	}

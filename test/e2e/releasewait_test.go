@@ -116,3 +116,30 @@ func TestAReleaseGoesByAllThatEitherClientHasNamed(t *testing.T) {
 	granary(t, c, "push", repo, dir)
 	releaseProd(t, c, "main")
 }
+
+func TestAQuorumDoesNotWaitForADeadServer(t *testing.T) {
+	c := start(t)
+	contents{"a.txt": []byte("1")}.publish(t, c, repo)
+	releaseProd(t, c, "main")
+	var dead *followingServer
+	for _, name := range []string{"a", "b", "c", "dead"} {
+		dead = newPuller(t, c, cluster.Current).follow("--revision=prod", "--no-peers", "--name="+name)
+	}
+	awaitFollowers(c, dead, 4)
+	must(t, dead.cmd.Process.Kill())
+	contents{"a.txt": []byte("2")}.publish(t, c, repo)
+	for _, args := range [][]string{{"main", "--prepare", "--min-ready=3"}, {"main", "--min-ready=75%"}, {"--back", "--min-ready=3"}} {
+		status := releaseProd(t, c, append(args, "--wait")...)
+		fleet := status.Live
+		if status.Prepared.Commit != "" {
+			fleet = status.Prepared
+		}
+		if fleet.Finished() != 3 || len(fleet.Stragglers) != 1 || fleet.Stragglers[0].Name != "dead" {
+			t.Errorf("after %q: %+v", args, status)
+		}
+	}
+	_, err := c.Granary("release", repo, "prod", "--wait", "--min-ready=76%", "--timeout=1s")
+	refused(t, err, "1 follower did not finish: dead")
+	_, err = c.Granary("release", repo, "prod", "main", "--min-ready=3")
+	refused(t, err, "needs --wait")
+}

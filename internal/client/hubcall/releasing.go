@@ -87,6 +87,11 @@ func (c *Client) TagStatus(ctx context.Context, tag string, onlyCounts bool, sta
 	return c.Call(ctx, Brief, fmt.Sprintf("%s?tag=%s&counts=%t", c.releasePath(), url.QueryEscape(tag), onlyCounts), nil, readJSON(status))
 }
 
+// NextTagCounts is TagStatus with only the counts. The hub holds the request briefly, unless a follower has reported since the cursor was given.
+func (c *Client) NextTagCounts(ctx context.Context, tag, cursor string, status any) error {
+	return c.Call(ctx, Brief, c.releasePath()+"?"+url.Values{"tag": {tag}, "counts": {"true"}, "after": {cursor}}.Encode(), nil, readJSON(status))
+}
+
 // Release moves a tag, or has a revision prepared for it.
 func (c *Client) Release(ctx context.Context, r progress.Release) (done progress.Released, err error) {
 	err = c.send(ctx, Brief, jsonRequest(http.MethodPost, c.releasePath(), r), readJSON(&done))

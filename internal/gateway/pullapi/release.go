@@ -40,17 +40,23 @@ const (
 func (s *Server) Release(mux api.Router, board *rollout.Board) {
 	mux.Handle("POST "+releasePattern, s.routeFor(accounts.Write, func(c *call) error { return c.release(board) }))
 	mux.Handle("GET "+releasePattern, s.routeFor(accounts.Write, func(c *call) error {
-		name := c.Request.URL.Query().Get("tag")
+		query, cursor := c.Request.URL.Query(), ""
+		if query.Has("after") {
+			cursor = board.AwaitNews(c.Request.Context(), c.repo.ID, query.Get("after"))
+		}
+		name := query.Get("tag")
 		tag, err := c.tag(name)
 		if err != nil {
 			return err
 		}
 		head := progress.Head{Commit: rollout.IDOrNone(tag.Commit), Prepared: rollout.IDOrNone(tag.Prepared), Serial: tag.Serial}
 		named := rollout.MostNamed
-		if api.Flag(c.Request.URL.Query().Get("counts")) {
+		if api.Flag(query.Get("counts")) {
 			named = 0
 		}
-		return api.JSON(c.w, http.StatusOK, board.Tag(c.Request.Context(), c.repo.DisplayName(), c.repo.ID, name, head, named))
+		status := board.Tag(c.Request.Context(), c.repo.DisplayName(), c.repo.ID, name, head, named)
+		status.Cursor = cursor
+		return api.JSON(c.w, http.StatusOK, status)
 	}))
 }
 

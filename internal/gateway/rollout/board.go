@@ -73,6 +73,8 @@ type Board struct {
 	view     view
 	outboxes map[string]*outbox // by the name of each other gateway in view
 	doubts   doubts
+	news     [newsSlots]news
+	hurry    chan struct{} // is sent to when an outbox has news
 }
 
 // New returns the Board of the gateway with this name and folder. It may take spare bytes of memory beyond those of leastRows.
@@ -113,7 +115,7 @@ func New(cluster *remote.Client, self, dir string, spare int64) *Board {
 }
 
 func newBoard(spare int64, n network) *Board {
-	return &Board{network: n, table: table{spareRows: int(spare / largestRow)}, view: view{newGateway(rpc.Peer{Name: n.self}, 0)}}
+	return &Board{network: n, hurry: make(chan struct{}, 1), table: table{spareRows: int(spare / largestRow)}, view: view{newGateway(rpc.Peer{Name: n.self}, 0)}}
 }
 
 // IsOutsider reports whether a reader of a repository has no role in it, and is no operator.
@@ -142,6 +144,9 @@ func (b *Board) record(r *row) {
 	defer b.mu.Unlock()
 	r.Heard = clock.Now().UnixMilli()
 	b.passOn(r)
+	if r.mayEndAWait() {
+		b.hurryUp()
+	}
 }
 
 // Releases sums up the reports.
@@ -160,7 +165,7 @@ func (b *Board) Register(mux *http.ServeMux) {
 		b.take(d)
 		return none, nil
 	})
-	askMethod.Handle(mux, func(_ context.Context, q question) (answer, error) { return b.answer(q), nil })
+	askMethod.Handle(mux, func(ctx context.Context, q question) (answer, error) { return b.serve(ctx, q), nil })
 }
 
 // Run passes reports on and forgets old ones, until ctx ends.
@@ -175,6 +180,7 @@ func (b *Board) Run(ctx context.Context) error {
 		}
 	})
 	deliveries.Go(func() { b.keepSaving(ctx) })
+	deliveries.Go(func() { b.deliverNews(ctx, &deliveries) })
 	for round := 0; clock.Sleep(ctx, deliverEvery) == nil; round++ {
 		b.filled.Store(time.Duration(round)*deliverEvery >= fillTime)
 		if round%expireEvery == 0 {

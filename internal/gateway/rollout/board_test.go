@@ -66,11 +66,11 @@ func (gs *gateways) restart(i int) {
 			gs.boards[to.Name].take(overTheWire(d))
 			return nil
 		},
-		ask: func(_ context.Context, to rpc.Peer, q question) (answer, error) {
+		ask: func(ctx context.Context, to rpc.Peer, q question) (answer, error) {
 			if !isReached(to) {
 				return answer{}, errDead
 			}
-			return overTheWire(gs.boards[to.Name].answer(overTheWire(q))), nil
+			return overTheWire(gs.boards[to.Name].serve(ctx, overTheWire(q))), nil
 		},
 		roster: func() (all []remote.Member) {
 			for _, g := range gs.roster {

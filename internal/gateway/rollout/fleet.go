@@ -36,11 +36,15 @@ const Gone progress.State = "gone"
 
 // TagStatus is what a tag names, and how far its followers have come.
 type TagStatus struct {
-	Repo     string `json:"repo"`
-	Tag      string `json:"tag"`
-	Serial   uint64 `json:"serial"`
-	Partial  bool   `json:"partial,omitempty"` // followers may be missing
-	Doubt    string `json:"doubt,omitempty"`   // says why
+	Repo    string `json:"repo"`
+	Tag     string `json:"tag"`
+	Serial  uint64 `json:"serial"`
+	Partial bool   `json:"partial,omitempty"` // followers may be missing
+	Doubt   string `json:"doubt,omitempty"`   // says why
+	// Missing is how many may be missing at most, or zero if that is not known.
+	Missing int `json:"missing,omitempty"`
+	// Cursor is for Board.AwaitNews. Only a status without stragglers has one.
+	Cursor   string `json:"cursor,omitempty"`
 	Live     Fleet  `json:"live"`              // its Commit is empty if the tag does not exist
 	Prepared Fleet  `json:"prepared,omitzero"` // zero if nothing is being prepared
 	// These have the followers of users with no role in the repository, which decide no release. If the tag has no others but the gone,
@@ -89,6 +93,9 @@ func (s *TagStatus) conclude(doubt string) {
 	}
 	s.Doubt = cmp.Or(doubt, s.Live.Doubt)
 	s.Partial = s.Doubt != ""
+	if doubt == "" {
+		s.Missing = s.Live.Missing
+	}
 }
 
 // Fleet says how far a tag's followers are with switching to a commit, or with preparing it.
@@ -98,7 +105,21 @@ type Fleet struct {
 	States    map[progress.State]int `json:"states"`
 	// Stragglers has the followers that have not finished, and those that are gone without the commit, the worst first.
 	Stragglers []Straggler `json:"stragglers"`
-	Doubt      string      `json:"-" cbor:"Doubt,omitzero"` // why a gateway's share may lack some
+	Doubt      string      `json:"-" cbor:"Doubt,omitzero"`   // why a gateway's share may lack some
+	Missing    int         `json:"-" cbor:"Missing,omitzero"` // as in TagStatus
+	// Overdue is how many of those that are Behind have been so for beginWithin, without a word.
+	Overdue int `json:"overdue,omitempty"`
+}
+
+// doubt notes that so many more followers may be missing. Zero stands for any number.
+func (f *Fleet) doubt(why string, missing int) {
+	switch {
+	case why == "":
+	case missing == 0 || f.Doubt != "" && f.Missing == 0:
+		f.Doubt, f.Missing = cmp.Or(f.Doubt, why), 0
+	default:
+		f.Doubt, f.Missing = cmp.Or(f.Doubt, why), f.Missing+missing
+	}
 }
 
 // Finished returns how many followers have the commit.
@@ -139,14 +160,14 @@ func (t *table) tagStatus(of revisionHead, named int, outsidersApart bool, now i
 	for _, p := range doubtful {
 		if !p.isGone(now) && (!aboutLive(p).isFinished() || head.Prepared != "" && !aboutPrepared(p).isFinished()) {
 			live, _ := fleetsOf(p.latest().IsOutsiders)
-			live.Doubt = mayBeAClone(strconv.Quote(p.latest().Report.Name))
+			live.doubt(mayBeAClone(strconv.Quote(p.latest().Report.Name)), 1)
 		}
 	}
 	status.Awaited = t.followersOfNamesakes(of.Repo, of.Revision.Repo, tag, now)
 	for _, outsiders := range []bool{false, true} {
 		if heard, ok := t.dropped[droppedFrom{of.Repo, outsiders}]; ok && now-heard <= goneAfter.Milliseconds() {
 			live, _ := fleetsOf(outsiders)
-			live.Doubt = "a gateway has too little memory for all the followers"
+			live.Doubt, live.Missing = "a gateway has too little memory for all the followers", 0
 		}
 	}
 	status.keepWorst(named)
@@ -179,7 +200,8 @@ func (s *TagStatus) join(other TagStatus) {
 		for state, n := range more.States {
 			f.States[state] += n
 		}
-		f.Stragglers, f.Doubt = append(f.Stragglers, more.Stragglers...), cmp.Or(f.Doubt, more.Doubt)
+		f.Stragglers, f.Overdue = append(f.Stragglers, more.Stragglers...), f.Overdue+more.Overdue
+		f.doubt(more.Doubt, more.Missing)
 	}
 }
 
@@ -243,6 +265,9 @@ func (f *Fleet) add(p *process, about *row, now int64) {
 	f.States[state]++
 	if state != Gone {
 		f.Followers++
+	}
+	if state == Behind && p.isOverdue(now) {
+		f.Overdue++
 	}
 	if !about.isFinished() {
 		f.Stragglers = append(f.Stragglers, shown.straggler(state, now))

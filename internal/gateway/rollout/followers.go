@@ -8,6 +8,7 @@ package rollout
 import (
 	"cmp"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"granary/internal/catalog"
@@ -37,6 +38,8 @@ type process struct {
 	// These are from its latest report that named it. They are zero if none did: see progress.Process.
 	progress.Process
 	namedAt int64 // that report's Heard
+	// missedAt is when a status first found it behind since its latest report, or zero. The copies of a table share it.
+	missedAt *atomic.Int64
 }
 
 func (p *process) rows() []*row {
@@ -55,6 +58,12 @@ func (p *process) heard() (latest int64) {
 // isGone reports whether releases no longer wait for the process. Nothing else takes a server off their list.
 func (p *process) isGone(now int64) bool {
 	return p.isStopped() || now-p.heard() > goneAfter.Milliseconds()
+}
+
+// isOverdue takes note that the process is behind. It reports whether it has had its time to begin, and has said nothing in it.
+func (p *process) isOverdue(now int64) bool {
+	p.missedAt.CompareAndSwap(0, now)
+	return now-p.missedAt.Load() >= beginWithin.Milliseconds()
 }
 
 // startedAt is when the process started, by the hub's clock.
@@ -130,7 +139,7 @@ func (p *process) take(r *row) (leftOver *row) {
 	if *slot != nil && !r.isLater(*slot) {
 		return r
 	}
-	leftOver, *slot = *slot, r
+	leftOver, *slot, p.missedAt = *slot, r, new(atomic.Int64)
 	return leftOver
 }
 

@@ -10,6 +10,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"granary/internal/catalog"
 	"granary/internal/clock"
 	"granary/internal/rpc"
 )
@@ -31,6 +32,9 @@ type question struct {
 	Heads    []revisionHead
 	// OutsidersApart asks for the followers of outsiders in fleets of their own. A gateway that does not ask would overlook those.
 	OutsidersApart bool
+	// NewsOf asks only for the count of a repository's news, once it differs from Seen.
+	NewsOf catalog.RepoID `cbor:",omitzero"`
+	Seen   uint64         `cbor:",omitzero"`
 }
 
 // answer has what a question asked for.
@@ -44,6 +48,14 @@ type answer struct {
 	Followed []followedBy
 	Releases []*tally
 	Tags     []TagStatus // one for each head
+	News     uint64      `cbor:",omitzero"`
+}
+
+func (b *Board) serve(ctx context.Context, q question) answer {
+	if q.NewsOf != 0 {
+		return answer{News: b.awaitOwnNews(ctx, q.NewsOf, q.Seen)}
+	}
+	return b.answer(q)
 }
 
 func (b *Board) answer(q question) answer {

@@ -105,7 +105,7 @@ func (b *Board) passOn(r *row) {
 		switch {
 		case !isAmongFirst(numKeepers, ids, g.id, server):
 		case g.Name == b.self:
-			b.table.put(r)
+			b.keep(r)
 		default:
 			b.outboxes[g.Name].add(r, b.mostWaiting())
 		}
@@ -118,7 +118,7 @@ func (b *Board) take(d delivery) {
 	// A sender that sees other gateways than this one does may have left a keeper out.
 	disagrees := d.View != b.view.digest()
 	for _, r := range d.Rows {
-		if r != nil && b.table.put(r) && disagrees {
+		if r != nil && b.keep(r) && disagrees {
 			b.passOn(r)
 		}
 	}
@@ -213,6 +213,9 @@ func (b *Board) send(ctx context.Context, to gateway, from *outbox, d delivery) 
 			from.lateAt = time.Time{}
 		} else if len(d.Rows) < rowsInDelivery { // The rest have come since.
 			from.lateAt = time.Now().Add(lateAfter)
+		}
+		if slices.ContainsFunc(slices.Collect(maps.Values(from.rows)), (*row).mayEndAWait) {
+			b.hurryUp()
 		}
 		return
 	}

@@ -147,7 +147,7 @@ func (s *TagStatus) addAwaited(outsidersApart bool, standingOf func(user string)
 		switch {
 		case stands == shutOut:
 		case f.IsDoubtful:
-			live.Doubt = mayBeAClone(namesakesFollower)
+			live.doubt(mayBeAClone(namesakesFollower), 1)
 		default:
 			live.addNamesakes(f)
 			if prepared.Commit != "" {

@@ -1,12 +1,14 @@
 package rollout
 
 import (
+	"context"
 	"fmt"
 	"maps"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -521,5 +523,74 @@ func TestTheGatewaysOfANewClusterHoldUpNoRelease(t *testing.T) {
 		w.boards, w.roster = map[string]*Board{}, nil
 		w.addGateways(n)
 		w.releasesPromptly("in a new cluster")
+	})
+}
+
+func TestAQuorumCountsAllWhoMayLackTheCommit(t *testing.T) {
+	for _, c := range []struct {
+		quorum              string
+		finished, followers int
+		status              TagStatus
+		isMet               bool
+	}{
+		{"3", 3, 9, TagStatus{}, true}, {"3", 2, 2, TagStatus{}, false}, {"3", 3, 3, TagStatus{Partial: true}, true},
+		{"90%", 9, 10, TagStatus{}, true}, {"90%", 8, 9, TagStatus{}, false}, {"99.9%", 999, 1000, TagStatus{}, true}, {"1%", 0, 0, TagStatus{}, false},
+		{"90%", 10, 10, TagStatus{Partial: true}, false},
+		{"90%", 9, 9, TagStatus{Partial: true, Missing: 1}, true}, {"90%", 9, 9, TagStatus{Partial: true, Missing: 2}, false},
+	} {
+		wait, s := Wait{Commit: "new", Timeout: time.Hour}, c.status
+		s.Live = Fleet{Commit: "new", Followers: c.followers, States: map[progress.State]int{progress.Finished: c.finished, progress.Pulling: c.followers - c.finished}}
+		if err := wait.MinReady.UnmarshalText([]byte(c.quorum)); err != nil {
+			t.Fatal(err)
+		} else if err := wait.Verdict(s); wait.IsOver(s, 0) != c.isMet || (err == nil) != c.isMet {
+			t.Errorf("%+v: %v", c, err)
+		}
+	}
+	for _, text := range []string{"", "0", "-1", "0%", "101%", "NaN%", "%", "0.9", "all"} {
+		if new(Quorum).UnmarshalText([]byte(text)) == nil {
+			t.Errorf("%q is taken for a quorum", text)
+		}
+	}
+}
+
+func TestOnlyTheFirstWaitGivesADeadServerItsTimeToBegin(t *testing.T) {
+	inWorlds(t, 4, func(w *world) {
+		w.machines[0].fate = "killed"
+		w.change(false, commit(1))
+		_, _ = w.await(false, time.Hour, func() {})
+		began := time.Now()
+		if _, err := w.await(false, time.Hour, func() {}); err == nil || time.Since(began) > 2*appearWithin {
+			w.Errorf("after %v: %v", time.Since(began), err)
+		}
+	})
+}
+
+func TestAWaitHearsOfAReportAtAnyGatewayAtOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		gs := newGateways(t, 5)
+		ctx, stop := context.WithCancel(t.Context())
+		var running sync.WaitGroup
+		for _, b := range gs.boards {
+			running.Go(func() { b.deliverNews(ctx, &running) })
+		}
+		waiter, head := gs.boards["0"], progress.Head{Commit: commit(0), Serial: 1}
+		for i := range 20 {
+			cursor, began := "", time.Now()
+			for time.Since(began) < holdFor { // It catches up, and is then held.
+				cursor = waiter.AwaitNews(ctx, 1, cursor)
+			}
+			time.AfterFunc(holdFor/2, func() {
+				gs.boards[fmt.Sprint(i%5)].Record("fleet", false, "lab/chat", "lab/chat", 1,
+					progress.Report{Server: fmt.Sprint(i), Revision: "prod", Follows: true, Commit: head.Commit, Serial: 1, State: progress.Finished})
+			})
+			for began = time.Now(); waiter.Tag(ctx, "lab/chat", 1, "prod", head, 0).Live.Finished() <= i && time.Since(began) < holdFor; {
+				cursor = waiter.AwaitNews(ctx, 1, cursor)
+			}
+			if took := time.Since(began); took != holdFor/2 {
+				t.Errorf("report %d came after %v, and was heard after %v", i, holdFor/2, took)
+			}
+		}
+		stop()
+		running.Wait()
 	})
 }
