@@ -56,7 +56,8 @@ func (p *Puller) startReload(ctx context.Context, result Result, head progress.H
 	r := &reload{head: head, done: make(chan struct{})}
 	r.cancel = inBackground(ctx, func(ctx context.Context) {
 		defer close(r.done)
-		if r.err = p.reloadNow(ctx, result); r.err != nil && ctx.Err() == nil {
+		r.err = p.reloadNow(ctx, result)
+		if r.err != nil && ctx.Err() == nil {
 			p.Say(fmt.Sprintf("Commit %s is in place, but %v", result.Commit, r.err))
 		}
 	})

@@ -36,7 +36,8 @@ func (r *row) mayEndAWait() bool { return r.Report.Serial != 0 && r.Report.State
 // keep is table.put. The caller has locked mu.
 func (b *Board) keep(r *row) bool {
 	isStored := b.table.put(r)
-	if n := &b.news[r.RepoID%newsSlots]; isStored && r.mayEndAWait() {
+	if isStored && r.mayEndAWait() {
+		n := &b.news[r.RepoID%newsSlots]
 		if n.changed != nil {
 			close(n.changed)
 		}
