@@ -48,15 +48,59 @@ A third of the generated jobs and projects run at version 7, with the promises t
 - Bare steps keep everything, and that is Orbax's default layout. `retain` says to write `step-500/`.
 - An export or an array that is sent apart into the model's folder keeps everything, until a tag.
 - An upload with all the files of an earlier checkpoint replaces it, even if the job has gained a rank since and died. The generated jobs that did so now send file by file, or are promised only the checkpoints since they grew.
-- Pieces in different folders are different checkpoints. An optimizer that is named unchanged counts, and so do other bytes under the same step.
+- Pieces in different folders are different checkpoints, [unless one misses its turn](#pieces-in-different-folders). An optimizer that is named unchanged counts, and so do other bytes under the same step.
 
 ## Releases
 
 A folder's last push of a model must have named the other weights there. We did not apply that to the letter, since each of these is plain use: quantizations or an export uploaded one by one, a script that sends
 the shards of one set in turn, and safetensors over a `.bin` base, which no loader then opens. The check of which file a loader prefers stays, because a push can name a leftover too.
 
-A tester's upload of 700 files was refused: the client split it, and the part with the frozen weights changed nothing, so it left no record. An upload of several commits now may have named anything.
-Recording such parts would be exact, but needs a change to the catalog that we have not made. The refusal also advised `--delete '*'`, which deletes a needed file if the model was sent file by file.
+A tester's upload of 700 files was refused: the client split it, and the part with the frozen weights changed nothing, so it left no record. At first we let any upload of several commits pass, which released leftovers.
+Now a request that changes nothing notes its 256 largest files on the head, with its upload's number. That makes a split upload exact, and lets a second push of the folder lift a refusal.
+We first skipped requests that the head had applied already, and so refused a part that equalled the last commit. Only a repeat, which has no announcement, is skipped now. The refusal also advised `--delete '*'`, which deletes a needed file if the model was sent file by file.
+
+### Adapters and ranks
+
+A name with `lora` made a file an adapter, so `lora-merged.safetensors` hid the model that it replaced.
+
+| Option | Why not |
+|---|---|
+| Size alone | An adapter that also saves its embeddings in fp32 is 84% of SmolLM2-135M in bf16 (by count), and a merged model in 4 bits an eighth of its fp32 base |
+| It has the older model's tensors | Two adapters of one base have each other's |
+| Most tensors are named like an adapter, or the file is and has under a tenth of the largest one's size | **Chosen.** It adds no name, and also lets pass an adapter whose file is called `style.safetensors` |
+
+Files that differ only in numbers passed as those of ranks that push apart. But such a rank writes between two versions of its neighbour's file. So a file is left over if it is no newer than the version which the neighbour
+replaced, or if the two had one size and only the neighbour's has changed, as when two ranks become one.
+
+These pairs cannot be told apart, so the first of each is judged like the second:
+
+| Wrong | Plain |
+|---|---|
+| Ranks 0 and 1 have pushed step 1 apart, and rank 0 pushes step 2 at the same size | Rank 0 pushed step 1, and ranks 1 and 0 step 2, as when a rank joins. The next push shows it |
+| A merged model under a tenth of its base's size, called `lora-merged` | An IP-Adapter or IA3 file, whose tensors are not named so |
+| **Refused:** `upload_large_folder` runs again, and skips frozen weights that it remembers | The same run after those weights were deleted from the folder. `hf upload` of the folder lifts the refusal |
+
+### Orbax
 
 Orbax's files have no ending, and we add no names. So where no name shows weights, a release is refused if it has under a tenth of the served bytes in large files.
 `checkpoint/weights.go` has the one table of endings, which patches, diffs, releases and retention share.
+
+## Pieces in different folders
+
+A job sent `a/model.pt` and `b/moments.pt` apart, and then had steps that each lacked one. Two later pieces passed for a step, and the last whole one went.
+
+| History | Two models | One job |
+|---|---|---|
+| a b a b a b **a b a b** | Five versions each, of which the last N are to stay | Three whole steps, and four that lost b, a, b and a |
+| a b a b a b **b a b a** | One model was pushed once more | Three whole steps, and four that lost a, b, a and b |
+
+The first row is one history, byte for byte, and an earlier tester had rightly reported that two models kept everything. So that loss stays on the list of known issues. In the second row a turn was missed, which is a reason for doubt.
+
+| Option | Result |
+|---|---|
+| Keep everything, as for turns in one folder | Not built. It fails the first row's two models |
+| Take an upload with a `config.json` for a model | Not built. It is a guess from a name, and an actor and its critic each have one |
+| Keep the last N rounds before every missed turn | Not built. Two jobs that drift against each other would keep a fixed share of their history |
+| The same, until two later runs of turns have each been as long | **Chosen.** Of n runs about 2 ln(n) stay, and a long healthy run outlasts the short ones that failures make by chance |
+
+It needs two whole rounds in one order first. Ranks that finish in any order show no turns, and need `--part`.

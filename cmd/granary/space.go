@@ -37,7 +37,9 @@ func (c *spaceCmd) Run(ctx context.Context) error {
 		t.row("OWNER", "LOGICAL", "DELETING FREES", "QUOTA")
 		for _, u := range s.Owners {
 			quota := "-"
-			if u.QuotaBytes > 0 {
+			if u.StoredBytes != nil {
+				quota = size(u.QuotaBytes) + " stored" + share(*u.StoredBytes, u.QuotaBytes, " (%.0f%% used)")
+			} else if u.QuotaBytes > 0 {
 				quota = size(u.QuotaBytes) + share(u.LogicalBytes, u.QuotaBytes, " (%.0f%% used)")
 			}
 			t.row(u.Name, size(u.LogicalBytes), freed(u), quota)
@@ -156,20 +158,25 @@ func printExpiring(t *table, d leaderapi.DryRun, at string) {
 	t.row(fmt.Sprintf("%s of %s would go %s, which frees %s of stored data.", count(d.Files, "file"), size(d.LogicalBytes), at, size(d.FreedBytes)))
 }
 
+// Stored charges a training step its patch, which is about a hundredth of its size. It is off because a push can then pass the quota
+// before it is counted. Turn it on for owners who commit each step. journal/quotas-on-stored-bytes.md has the options.
 type quotaCmd struct {
 	admincall.Client
 	Owner  string    `arg:"" help:"The user or organisation."`
-	Size   node.Size `arg:"" optional:"" help:"The most logical bytes that its repositories may have, such as 50TB."`
-	Remove bool      `help:"Remove the quota."`
+	Size   node.Size `arg:"" optional:"" help:"The most bytes that its repositories may have, such as 50TB."`
+	Stored bool      `xor:"stored" help:"Count the bytes that are stored, after deduplication and patches, and not each version's whole size."`
+	Remove bool      `xor:"stored" help:"Remove the quota."`
 }
 
 func (c *quotaCmd) Run(ctx context.Context) error {
 	if c.Remove == (c.Size > 0) {
 		return errors.New("give either a size above zero or --remove; `granary space` shows the quotas")
 	}
-	q, err := admincall.Call(ctx, c.Client, admin.SetQuotaRoute, admin.NewQuota{Owner: c.Owner, Bytes: int64(c.Size)})
+	q, err := admincall.Call(ctx, c.Client, admin.SetQuotaRoute, admin.NewQuota{Owner: c.Owner, Bytes: int64(c.Size), Stored: c.Stored})
 	if c.Remove {
 		return confirm(err, "%s has no quota.", q.Owner)
+	} else if q.Stored {
+		return confirm(err, "%s has a quota of %s of stored bytes. `granary space` will show what it uses.", q.Owner, size(q.Bytes))
 	}
 	return confirm(err, "%s has a quota of %s, and uses %s.", q.Owner, size(q.Bytes), size(q.Used))
 }

@@ -24,7 +24,7 @@ var unaudited = map[string][]string{
 		"OpenUpload", "RecordUpload", "RecordFiles", "PrepareFiles", "DemandTopUps", "IndexFiles", "ForgetBundles", "NewUserEpoch", "AbandonDuplicate",
 		"AnnouncePart", "SendPart", "ConfirmPart", "WithdrawPart", "FailParts"},
 	"it writes no row, and records its own entry":                {"NoteControls"},
-	"it notes a read, and changes nothing that anyone sees":      {"NoteListing", "NoteOpening", "NoteFetch", "AskAgainAbout", "Announce", "NoteAnswered", "NoteFindings"},
+	"it notes a read, and changes nothing that anyone sees":      {"NoteListing", "NoteOpening", "NoteFetch", "AskAgainAbout", "Announce", "NoteAnswered", "NoteFindings", "NoteStored"},
 	"it gives no access until ClaimDevice, which is audited":     {"ApproveDevice"},
 	"it only keeps a private repository so":                      {"KeepPrivate"},
 	"it only keeps track of a mirror, whose commits are audited": {"ClaimMirror", "NoteMirror"},

@@ -19,7 +19,7 @@ import (
 // closed lists the operations that need the cluster's key on purpose.
 var closed = strings.Fields(`
 	Expire LetGoOfTags EndOldHolds HoldingTooMuch NoteDelivered PromiseTerms ForgetBundles RetireChunks MarkForsaken GiveUpPatches NoteRecoded DescribeFile NoteControls RestoreAdmin LapseGroupRoles OpenTrials AdvanceTrial ForgetCleanup
-	Found RaiseVersion NoteRotation RaiseHostKeys GetHostKeys Release Sweep FinishCleanup NoteAudit RenameDomains NoteSilences
+	Found RaiseVersion NoteRotation RaiseHostKeys GetHostKeys Release Sweep FinishCleanup NoteStored NoteAudit RenameDomains NoteSilences
 	NoteFullHosts NoteAgendas NoteUnread NoteWork HealFile HealFromRepo ForgetRecipes NoteBackupDamage Withhold WithholdDefaults Suspend
 	NodesBooted NodesLost NodesDoubted NodesVerified NodesSearched KeepUnexplained MarkPieces RestorePieces RecordListing JudgeShards
 	BeginBackup FinishBackup AbandonBackup AdoptBackups AdoptLateBackups GiveUpLostCommands GetBackups SkipIDs MarkRestored NoteLoss AdoptPieces LeaveGap InheritGenerations RedoSwap FreeSwapped`)

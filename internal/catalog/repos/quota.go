@@ -18,9 +18,10 @@ func (r Repo) ForQuota() quotas.Repo { return quotas.Repo{ID: r.ID, Owner: r.Own
 
 // SetQuota is one bounded step of setting an owner's quota. It is for operators. A Limit of zero removes the quota.
 type SetQuota struct {
-	By    catalog.UserID
-	Owner string
-	Limit int64
+	By       catalog.UserID
+	Owner    string
+	Limit    int64
+	OnStored bool `cbor:",omitzero" since:"8"` // as in quotas.Quota
 }
 
 // Apply returns the quota. While its Uncounted is set it is not in force yet, and the caller sends the command again.
@@ -32,7 +33,7 @@ func (c SetQuota) Apply(tx *catalog.Tx) (quotas.Quota, error) {
 	if err != nil {
 		return quotas.Quota{}, err
 	}
-	return quotas.Set(tx, owner, c.Limit, usageFrom)
+	return quotas.Set(tx, owner, c.Limit, c.OnStored, usageFrom)
 }
 
 // usageFrom yields the usage of every repository, by id, from the given one on.
@@ -49,8 +50,12 @@ func usageFrom(v *catalog.View, from catalog.RepoID) iter.Seq2[catalog.RepoID, q
 // Audit implements catalog.Audited.
 func (c SetQuota) Audit(tx *catalog.Tx, q quotas.Quota) {
 	owner, _ := accounts.ByName(tx.View, c.Owner)
+	detail := fmt.Sprintf("bytes %d", q.Limit)
+	if q.OnStored {
+		detail = "stored " + detail
+	}
 	if q.Uncounted == 0 {
-		RecordForRepoOrOwner(tx, c.By, 0, owner.ID, "quota.set", fmt.Sprintf("bytes %d", q.Limit))
+		RecordForRepoOrOwner(tx, c.By, 0, owner.ID, "quota.set", detail)
 	}
 }
 

@@ -137,6 +137,7 @@ func (c *Chores) run(cfg Config) {
 	// Cleanup.
 	t.Every(time.Second, "closing stale attempts", func() error { return cleanup.CloseStaleAttempts(t, c.Dispatcher) })
 	t.Every(time.Second, "releasing references", cleanup.Releaser(t))
+	t.Every(time.Second, "counting stored bytes for quotas", cleanup.StoredCounter(t))
 	t.Every(time.Second, "cleaning up", c.Cleaner.PassIfDue)
 
 	// Recovery.

@@ -37,13 +37,16 @@ type Usage struct {
 	// FreedBytes is what deleting it would free, before erasure coding. It is null if it is hidden or not yet counted.
 	FreedBytes *int64 `json:"freed_bytes"`
 	QuotaBytes int64  `json:"quota_bytes,omitempty"`
+	// StoredBytes is what counts against a quota on stored bytes. It is null without one.
+	StoredBytes *int64 `json:"stored_bytes,omitempty"`
 }
 
 // NewQuota sets an owner's quota, or with zero removes it. The reply adds what is used.
 type NewQuota struct {
-	Owner string `json:"owner"`
-	Bytes int64  `json:"bytes"`
-	Used  int64  `json:"used_bytes"`
+	Owner  string `json:"owner"`
+	Bytes  int64  `json:"bytes"`
+	Used   int64  `json:"used_bytes"`       // logical
+	Stored bool   `json:"stored,omitempty"` // the quota is on stored bytes
 }
 
 func (s *Server) registerRetentionSpaceAndQuotas() {
@@ -51,9 +54,9 @@ func (s *Server) registerRetentionSpaceAndQuotas() {
 	SpaceRoute.handle(s, signedIn, s.Space)
 	SetQuotaRoute.handle(s, operator, func(r *http.Request, c api.Caller, in NewQuota) (NewQuota, error) {
 		for {
-			q, err := remote.Do(r.Context(), s.cluster, repos.SetQuota{By: c.ID, Owner: in.Owner, Limit: in.Bytes})
+			q, err := remote.Do(r.Context(), s.cluster, repos.SetQuota{By: c.ID, Owner: in.Owner, Limit: in.Bytes, OnStored: in.Stored})
 			if err != nil || q.Uncounted == 0 {
-				return NewQuota{q.Owner, q.Limit, q.Used}, err
+				return NewQuota{q.Owner, q.Limit, q.Used, q.OnStored}, err
 			}
 		}
 	})
@@ -84,7 +87,11 @@ func (s *Server) Space(r *http.Request, c api.Caller, only string) (out Space, _
 	owners := map[catalog.UserID]Usage{}
 	for id, q := range quotas {
 		if listed(id) && inside(id) {
-			owners[id] = Usage{Name: q.Owner, QuotaBytes: q.Limit}
+			u := Usage{Name: q.Owner, QuotaBytes: q.Limit}
+			if q.OnStored {
+				u.StoredBytes = new(q.Charged())
+			}
+			owners[id] = u
 		}
 	}
 	err = api.EachRepo(ctx, s.cluster, func(repo *repos.Repo) {

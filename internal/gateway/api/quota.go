@@ -18,5 +18,5 @@ func CheckQuota(l Lookup, c Caller, repo repos.Repo, bytes int64) error {
 	if repos.AccessOf(c.Bearer.Identity, repo) < accounts.Write {
 		return cmp.Or(err, quota.AdmitFromOutsider(bytes))
 	}
-	return cmp.Or(err, quota.Admit(bytes))
+	return cmp.Or(err, quota.AdmitUpload(bytes))
 }

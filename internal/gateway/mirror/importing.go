@@ -234,7 +234,7 @@ func (s *Server) admit(ctx context.Context, as account, files []hubapi.File, hel
 		if !held[f.ETag()] {
 			total, held[f.ETag()] = total+min(f.Size, quota.Limit+1), true
 		}
-		if quota.Admit(total) != nil {
+		if quota.AdmitUpload(total) != nil {
 			return 0, fmt.Errorf("the quota of %s has no room for it: an operator can raise that, or delete other mirrors with that account's token", as.Name)
 		}
 	}

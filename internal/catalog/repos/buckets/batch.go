@@ -80,7 +80,7 @@ func (c Batch) Apply(tx *catalog.Tx) (out committing.Outcome, err error) {
 	if e.summary.Seq != tx.Meta().LastCommand {
 		return out, nil // it only deleted paths that were not there
 	}
-	if err := quotas.Check(tx.View, e.repo.Owner, e.repo.Bytes-before); err != nil {
+	if err := quotas.CheckUpload(tx.View, e.repo.Owner, e.repo.Bytes-before); err != nil {
 		return out, err
 	}
 	e.repo.Modified, e.summary.Changed = tx.Now, tx.Now

@@ -110,9 +110,9 @@ func (q Quota) refuseProposed(more int64) error {
 		q.Owner, frozen.Bytes(uint64(more)))
 }
 
-// AdmitFromOutsider is Admit with a refusal that an outsider may see.
+// AdmitFromOutsider is AdmitUpload with a refusal that an outsider may see.
 func (q Quota) AdmitFromOutsider(more int64) error {
-	if q.Admit(more) != nil {
+	if q.AdmitUpload(more) != nil {
 		return q.refuseProposed(more)
 	}
 	return nil
@@ -151,7 +151,7 @@ type File struct {
 // AdmitOwn refuses a writer's commit unless the owner has room for it, and for the files that it takes from pull requests.
 func AdmitOwn(tx *catalog.Tx, c Commit) error {
 	taken := takeFiles(tx, c)
-	err := Check(tx.View, c.Repo.Owner, c.Bytes+taken)
+	err := CheckUpload(tx.View, c.Repo.Owner, c.Bytes+taken)
 	addProposed(tx, c.Repo, -taken)
 	return err
 }
@@ -217,7 +217,7 @@ func AdmitProposed(tx *catalog.Tx, user catalog.UserID, c Commit, exists func(*c
 		return nil
 	}
 	owners, _ := quotaRows.Get(tx.View, catalog.IDKey(c.Repo.Owner))
-	if owners.Limit != 0 && max(owners.Used, owners.Proposed)+c.Bytes > owners.Limit {
+	if owners.Limit != 0 && max(owners.Charged(), owners.Proposed)+c.Bytes > owners.Limit {
 		if tx.Has(catalog.QuotasAreNotToldToOutsiders) {
 			return owners.refuseProposed(c.Bytes)
 		}

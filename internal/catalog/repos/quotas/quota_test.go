@@ -83,3 +83,28 @@ func TestQuotaIsCountedInStepsWhileRepositoriesChange(t *testing.T) {
 	}
 	repostest.WantUsed(r, r.Admin, 4)
 }
+
+func TestAQuotaOnStoredBytesGoesByTheLeadersCount(t *testing.T) {
+	r := catalogtest.New(t)
+	repo := r.NewRepo("admin/run")
+	step := func(letter string, size int) committing.MakeCommit {
+		return committing.MakeCommit{User: r.Admin, Repo: repo, Summary: "step", Changes: []trees.Change{r.Put(repo, "w.bin", trees.Large, strings.Repeat(letter, size))}}
+	}
+	catalogtest.Do(r, repos.SetQuota{By: r.Admin, Owner: "admin", Limit: 100, OnStored: true})
+	catalogtest.Refuses(r, quotas.OverQuota, step("a", 101))
+	for _, letter := range []string{"b", "c", "d"} {
+		catalogtest.Do(r, step(letter, 90))
+		catalogtest.Do(r, quotas.NoteStored{Owner: r.Admin, Bytes: 99})
+	}
+	catalogtest.Do(r, lifecycle.DeleteRepo{User: r.Admin, Repo: repo})
+	repo = r.NewRepo("admin/next")
+	catalogtest.Do(r, quotas.NoteStored{Owner: r.Admin, Bytes: 100}) // This count is older than the deletion.
+	catalogtest.Do(r, step("e", 90))
+	catalogtest.Do(r, step("f", 90))
+	catalogtest.Refuses(r, quotas.OverQuota, step("g", 1))
+	r.Commit(repo, trees.Change{Path: "w.bin"})
+
+	catalogtest.Do(r, quotas.NoteStored{Owner: r.Admin, Bytes: 50})
+	catalogtest.Do(r, repos.SetQuota{By: r.Admin, Owner: "admin", Limit: 100})
+	catalogtest.Refuses(r, quotas.OverQuota, step("g", 1))
+}

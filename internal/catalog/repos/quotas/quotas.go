@@ -20,6 +20,9 @@ type Quota struct {
 	Proposed int64 `cbor:",omitzero" since:"3"`
 	// Uncounted is the first repository that Used does not cover yet, or zero once it covers all.
 	Uncounted catalog.RepoID
+	// OnStored says that Limit is on Stored, which the leader counts from time to time. See stored.go.
+	OnStored bool  `cbor:",omitzero" since:"8"`
+	Stored   int64 `cbor:",omitzero" since:"8"`
 }
 
 // OverQuota refuses a change that would take an owner past their quota.
@@ -36,7 +39,9 @@ func init() {
 
 // Admit refuses unless there is room for more bytes. Its refusal is for the owner's writers.
 func (q Quota) Admit(more int64) error {
-	if q.Limit == 0 || more <= max(q.Limit-max(q.Used-q.Proposed, 0), 0) {
+	if q.OnStored {
+		return q.admitStored(more)
+	} else if q.Limit == 0 || more <= max(q.Limit-max(q.Used-q.Proposed, 0), 0) {
 		return nil
 	}
 	return catalog.Refuse(OverQuota, "%s's quota of %s has no room for %s more: free some by purging old files, squashing history or "+
@@ -79,7 +84,7 @@ func addToQuota(tx *catalog.Tx, owner catalog.UserID, repo catalog.RepoID, used,
 type UsageScan func(v *catalog.View, from catalog.RepoID) iter.Seq2[catalog.RepoID, Usage]
 
 // Set is one bounded step of setting an owner's quota. A limit of zero removes it. The quota is in force once its Uncounted is zero.
-func Set(tx *catalog.Tx, owner accounts.Account, limit int64, usageFrom UsageScan) (Quota, error) {
+func Set(tx *catalog.Tx, owner accounts.Account, limit int64, onStored bool, usageFrom UsageScan) (Quota, error) {
 	k := catalog.IDKey(owner.ID)
 	tx.NamesChanged()
 	if limit < 0 {
@@ -103,7 +108,7 @@ func Set(tx *catalog.Tx, owner accounts.Account, limit int64, usageFrom UsageSca
 		}
 	}
 	if q.Uncounted == 0 {
-		q.Limit = limit
+		q.Limit, q.OnStored = limit, onStored
 	}
 	quotaRows.Put(tx, k, q)
 	return q, nil
