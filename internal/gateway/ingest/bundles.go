@@ -19,7 +19,7 @@ import (
 // once the body has been read; see upload.Upload. The errors are those of upload.Writer.Put.
 func (s *Store) PutBundle(ctx context.Context, to upload.Target, hash xet.Hash, size int64, body io.Reader, received func()) error {
 	_, err := s.staging.Put(remote.InAnyOrder(ctx), upload.Upload{Flow: to.Flow(), Hash: hash, Len: size, Body: body, Received: received,
-		Patcher: s.patches.PatcherFor(to, hash, size),
+		Patcher:  s.patches.PatcherFor(to, hash, size),
 		Unstaged: func(b upload.Verified) func() { return s.hasher.Worker.Lend(b.Ref, b.Table, b.Body) },
 		Patched: func(ref bundle.Ref, openings []uint64) {
 			s.hasher.TakeReceipt(to.Repo, ref, hashrelay.Receipt{}) // its client sends no waypoints

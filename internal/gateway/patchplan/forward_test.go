@@ -7,8 +7,10 @@ import (
 	"net/http"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 
+	"granary/internal/catalog"
 	"granary/internal/catalog/remote"
 	"granary/internal/catalog/remote/remotetest"
 	"granary/internal/catalog/storage"
@@ -94,5 +96,26 @@ func TestABundleGoesToTheFirstStagerThatWorksAndHasItsBase(t *testing.T) {
 				t.Errorf("the body went to the stagers %v", got)
 			}
 		})
+	}
+}
+
+func TestBeforeVersion8AStagerGetsTheWholeRequestAndADeadOneIsPassedOver(t *testing.T) {
+	const gen, body = 7, "a patch"
+	control, dead := remotetest.NewAt(t, catalog.V7), atomic.Value{}
+	p := New(Config{Cluster: control.Client(t, "gateway-0")})
+	for i := range 3 {
+		name, mux := fmt.Sprint("stager-", i), http.NewServeMux()
+		recode.ReceiveMethod.Handle(mux, func(_ context.Context, in recode.Sent) (bundle.Ref, error) {
+			if name == dead.Load() {
+				panic(http.ErrAbortHandler)
+			}
+			return bundle.Ref{Gen: uint64(len(in.Body))}, nil
+		})
+		must.Do(control.Client(t, name).Join(t.Context(), storage.Node{Name: name, Role: storage.Stager, URL: control.Serve(t, name, mux).URL}))
+	}
+	must.Do(p.Cluster.Refresh(t.Context()))
+	dead.Store(kept.Successors(p.Cluster.Roster(), gen)[0].Name)
+	if stored, err := p.place(t.Context(), gen, recode.Offered{}, []byte(body)); stored.Ref.Gen != uint64(len(body)) {
+		t.Error(stored, err)
 	}
 }

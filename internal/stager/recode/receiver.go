@@ -151,6 +151,7 @@ func (t *task) adoptInTurn(ctx context.Context, a *arrival) (Leaning, *pack.Memb
 		return Leaning{}, nil, err
 	}
 	defer t.leave()
+	question.ask() // The leader answers while the body comes.
 	if err := t.take(ctx, a); err != nil {
 		return Leaning{}, nil, err
 	}
