@@ -89,6 +89,15 @@ func TestTheMainBaseIsTheOneThatMostBytesLeanOn(t *testing.T) {
 	}
 }
 
+func TestTheMainBaseOfAChainIsNoPackHoweverLongThatIs(t *testing.T) {
+	w := withBase(t)
+	w.patch(w.pushed('b', "a:0"))
+	w.patch(w.through(w.pushed('c', ""), "b"))
+	w.patch(w.through(w.pushed('d', ""), "c"))
+	p, served := w.generation('d').Patch, storage.BaseOf(w.view, hashOf('a')).Served
+	w.expect(p.Carriers[p.MainBase()].Hash == hashOf('a') && served == 3*servedLen, "the base has served %d bytes, and the carriers are %+v", served, p.Carriers)
+}
+
 func TestWhatOvertakesASwapOnAnIntermediate(t *testing.T) {
 	const swapped, left = "swapped", ""
 	makePlain := func(w *world) { w.refused(w.swap(w.rewrite(compaction.WayBack(w.generation('b').Ref), 30)), "") }

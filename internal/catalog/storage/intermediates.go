@@ -85,9 +85,12 @@ func (m Member) shareOf(chunks int) int64 {
 	return whole * int64(chunks) / int64(all)
 }
 
+// chunksIn leaves out those of packs.
 func chunksIn(carriers []Carrier) (n int) {
 	for _, c := range carriers {
-		n += c.Chunks.Len()
+		if !c.Pack {
+			n += c.Chunks.Len()
+		}
 	}
 	return n
 }
@@ -117,7 +120,11 @@ func (m Member) supports(v *catalog.View) (all []support, ok bool) {
 		add(pack, 0)
 		share, chunks := m.shareOf(i.Chunks), int64(chunksIn(p.Bases()))
 		for _, base := range p.Bases() {
-			add(base, share*int64(base.Chunks.Len())/chunks)
+			if base.Pack {
+				add(base, 0)
+			} else {
+				add(base, share*int64(base.Chunks.Len())/chunks)
+			}
 		}
 	}
 	if chunks := chunksIn(m.Bases); chunks > 0 {

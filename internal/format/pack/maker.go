@@ -172,13 +172,15 @@ func (j *making) run(plan patch.Plan) (*Member, error) {
 }
 
 func (j *making) findDepth() error {
-	deep, err := deepBaseOf(j.Source, j.plan)
 	j.depth = 2
-	if deep != nil {
-		j.depth = deep.depth
+	for hash, x := range j.previous {
+		if !j.Known.has(hash) {
+			j.depth = max(j.depth, x.depth)
+		}
 	}
-	for _, x := range j.previous {
-		j.depth = max(j.depth, x.depth)
+	hash, deep, err := deepBaseOf(j.Source, j.plan)
+	if deep != nil && !j.Known.has(hash) {
+		j.depth = max(j.depth, deep.depth)
 	}
 	return err
 }

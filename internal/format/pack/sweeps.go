@@ -112,7 +112,7 @@ func IsDear(src Source, plan patch.Plan) (bool, error) {
 	}
 	size := min(plan[len(plan)-1].End(), xet.MaxBundleDecoded)
 	allowed := mostWork*int(size) + freeWork
-	if deep, err := deepBaseOf(src, plan); err != nil {
+	if _, deep, err := deepBaseOf(src, plan); err != nil {
 		return false, err
 	} else if deep != nil {
 		return deep.isDearToExtend(src, plan, allowed+deep.depth*freeWork)
@@ -128,16 +128,16 @@ func IsDear(src Source, plan patch.Plan) (bool, error) {
 }
 
 // deepBaseOf returns a base of the plan that has an intermediate itself, or nil.
-func deepBaseOf(src Source, plan patch.Plan) (*Index, error) {
+func deepBaseOf(src Source, plan patch.Plan) (none xet.Hash, _ *Index, _ error) {
 	for _, name := range patch.Request(plan).Bases() {
 		hash, err := xet.ParseHash(name)
 		if err != nil {
-			return nil, err
+			return none, nil, err
 		} else if x, err := src.Index(hash); err != nil || x != nil && x.depth > 1 {
-			return x, err
+			return hash, x, err
 		}
 	}
-	return nil, nil
+	return none, nil, nil
 }
 
 // isDearToExtend is IsDear for a plan that would add a patch to the chain which ends in x. No reader has the memory for sweeps

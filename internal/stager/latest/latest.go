@@ -7,7 +7,6 @@ package latest
 
 import (
 	"container/list"
-	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -40,8 +39,11 @@ type Store struct {
 	kept    int       // the bytes of the entries' mappings, also of those that are forgotten but still in use
 	writing int       // the bytes that Rooms have
 	spare   [][]byte  // mappings for the next Rooms
-	putOff  []described
-	wake    chan struct{} // says that putOff has grown
+	// lastWait is how long the bundle that was last borrowed had been kept.
+	lastWait time.Duration
+	misses   int // the bundles that found it full
+	putOff   []described
+	wake     chan struct{} // says that putOff has grown
 }
 
 type described struct {
@@ -72,7 +74,7 @@ func (s *Store) Borrow(hashes []xet.Hash) (_ pack.Known, release func()) {
 	for _, hash := range hashes {
 		if at := s.byHash[hash]; at != nil {
 			e := at.Value.(*entry)
-			e.users++
+			e.users, s.lastWait = e.users+1, time.Since(e.since)
 			known[hash], borrowed = e.Decoded, append(borrowed, e)
 		}
 	}
@@ -109,7 +111,7 @@ func (r *Room) Bytes() []byte {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	replacesKept := slices.ContainsFunc(r.replaces, func(hash xet.Hash) bool { return s.byHash[hash] != nil })
-	isAdmitted := replacesKept || s.kept+s.writing+size <= s.mostKept() || !r.mayPutOff || rand.IntN(pushesOneIn) == 0
+	isAdmitted := replacesKept || s.kept+s.writing+size <= s.mostKept() || !r.mayPutOff || s.claimsLeftover() || s.letsPush()
 	if !isAdmitted || s.writing+size > s.limit/writingShare {
 		return nil
 	}
@@ -125,6 +127,21 @@ func (r *Room) Bytes() []byte {
 }
 
 func (r *Room) isAfter(b described) bool { return slices.Contains(r.replaces, b.hash) }
+
+// claimsLeftover reports whether the oldest bundle has missed a step, as it does if its next version has gone to another stager.
+// Each claim makes the next harder until a bundle is borrowed, or a slower run that does not fit would for ever push itself out.
+func (s *Store) claimsLeftover() bool {
+	if s.lastWait == 0 || s.order.Len() == 0 || time.Since(s.order.Front().Value.(*entry).since) <= 2*s.lastWait {
+		return false
+	}
+	s.lastWait += s.lastWait / 16
+	return true
+}
+
+func (s *Store) letsPush() bool {
+	s.misses++
+	return s.misses%pushesOneIn == 0
+}
 
 func (s *Store) mostKept() int { return s.limit - s.limit/writingShare }
 

@@ -60,27 +60,33 @@ func (s *Store) mapped() int {
 }
 
 func TestRunsFindTheirLastStepsAsFarAsThoseFit(t *testing.T) {
-	const fit = 28
-	s := New(32 * hugePage)
-	defer s.Drop()
-	found := func(firstRun, runs, steps int) (last int) {
-		for step := 1; step <= steps; step++ {
-			last = 0
-			for run := range runs {
-				if push(t, s, firstRun+run, step) {
-					last++
+	synctest.Test(t, func(t *testing.T) {
+		const fit = 28
+		s, step := New(32*hugePage), 0
+		defer s.Drop()
+		found := func(firstRun, runs, steps int, apart time.Duration) (last int) {
+			for range steps {
+				step, last = step+1, 0
+				for run := range runs {
+					if push(t, s, firstRun+run, step) {
+						last++
+					}
 				}
+				time.Sleep(apart)
 			}
+			return last
 		}
-		return last
-	}
-	if n := found(0, fit, 3); n != fit || s.mapped() != (fit+1)*hugePage {
-		t.Errorf("%d were found, in %d bytes", n, s.mapped())
-	}
-	// Keeping the most recent ones would find none.
-	if n := found(100, 2*fit, 30); n < fit/2 {
-		t.Errorf("of twice as many as fit, which came after others, %d were found", n)
-	}
+		if n := found(0, fit, 3, time.Second); n != fit || s.mapped() != (fit+1)*hugePage {
+			t.Errorf("%d were found, in %d bytes", n, s.mapped())
+		}
+		if n := found(fit/2, fit, 5, time.Second); n != fit {
+			t.Errorf("after half had moved away and as many had come, %d were found", n)
+		}
+		// Keeping the most recent ones would find none.
+		if n := found(100, 2*fit, 30, time.Minute); n < fit/3 {
+			t.Errorf("of twice as many as fit, which came more slowly than others before, %d were found", n)
+		}
+	})
 }
 
 func TestBorrowedBytesOutliveTheirEntry(t *testing.T) {
