@@ -117,16 +117,18 @@ func (r *loopRun) start(ctx context.Context) (err error) {
 		return err
 	}
 	repo := r.hub.repo()
-	begin := func(role string, on cores, link *sharedLink) (*worker, error) {
+	begin := func(role string, on cores, link *sharedLink, sharers int) (*worker, error) {
+		from, to := on.span()
+		threads := fmt.Sprint("OMP_NUM_THREADS=", max((to-from)/sharers, 1)) // torch's threads spin while they wait for each other.
 		python := r.hub.researcher(repo).client
-		python.Version, python.Endpoint, python.Env = "ml", link.url, []string{"PYTHONPATH=" + filepath.Join(root, "python/src")}
+		python.Version, python.Endpoint, python.Env = "ml", link.url, []string{"PYTHONPATH=" + filepath.Join(root, "python/src"), threads}
 		return startWorker(on.run(python.Command(ctx, "python", filepath.Join(root, "bench/memory/loop.py"), role, r.way, repo, r.hub.binary)))
 	}
-	if r.trainer, err = begin("trainer", trainerCores, r.links.trainer); err != nil {
+	if r.trainer, err = begin("trainer", trainerCores, r.links.trainer, 1); err != nil {
 		return err
 	}
 	for range r.Servers {
-		server, err := begin("server", serverCores, r.links.servers)
+		server, err := begin("server", serverCores, r.links.servers, r.Servers)
 		if err != nil {
 			return err
 		}
