@@ -9,6 +9,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"runtime"
 	"sync"
 	"time"
 
@@ -39,6 +40,7 @@ func New(p *pull.Puller) *Follower {
 		if err := f.copy.AwaitApplied(ctx, r.Commit); err != nil {
 			return fmt.Errorf("a model has not taken it: %w", err)
 		}
+		go runtime.GC() // The garbage of several steps would otherwise add up to as much as a small model.
 		return nil
 	}
 	p.KeepIn(f.copy)

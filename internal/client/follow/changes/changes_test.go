@@ -23,11 +23,17 @@ func disturb(random *rand.Rand, b []byte, every int) {
 	}
 }
 
+func write(s Set, indices, values, tensor []byte, width int) {
+	for _, some := range s.Slices() {
+		some.Write(indices[4*some.Before:], values[int64(width)*some.Before:], tensor)
+	}
+}
+
 // members returns what Write gives, once it has checked the values.
 func members(t *testing.T, s Set, tensor []byte, width int) (all []int) {
 	t.Helper()
 	indices, values := make([]byte, 4*s.Count()), make([]byte, int64(width)*s.Count())
-	s.Write(indices, values, tensor)
+	write(s, indices, values, tensor, width)
 	for index := range slices.Chunk(indices, 4) {
 		i := int(binary.NativeEndian.Uint32(index))
 		if !bytes.Equal(values[len(all)*width:][:width], tensor[i*width:][:width]) {
@@ -127,6 +133,20 @@ func TestALogThatHasLostTrackHasEverything(t *testing.T) {
 	}
 }
 
+func TestALargeTensorIsWrittenInSlices(t *testing.T) {
+	old, now := make([]byte, 9<<20), make([]byte, 9<<20)
+	disturb(rand.New(rand.NewPCG(5, 5)), now, 10_000)
+	var want []int
+	for i, b := range now {
+		if b != 0 {
+			want = append(want, i)
+		}
+	}
+	if set := Between(old, now, 1); len(set.Slices()) != 3 || !slices.Equal(members(t, set, now, 1), want) {
+		t.Errorf("its %d slices have other elements than those that have changed", len(set.Slices()))
+	}
+}
+
 func TestAUnionLeavesItsSetsAsTheyWere(t *testing.T) {
 	none, a, b := make([]byte, 100), make([]byte, 100), make([]byte, 100)
 	a[1], b[2] = 1, 1
@@ -138,10 +158,12 @@ func TestAUnionLeavesItsSetsAsTheyWere(t *testing.T) {
 
 func TestIndicesBeyond31BitsAreWide(t *testing.T) {
 	const last = 5<<30 - 1
-	set := None(last+1, 1)
+	set := builder{Set: None(last+1, 1)}
 	set.addRange(last, last+1)
 	indices := make([]int64, 1)
-	writeIndices(indices, set.pages)
+	for _, some := range set.finish().Slices() {
+		writeIndices(indices[some.Before:], some)
+	}
 	if set.IndexWidth() != 8 || indices[0] != last {
 		t.Errorf("the index is %d, in %d bytes", indices[0], set.IndexWidth())
 	}
@@ -177,7 +199,7 @@ func BenchmarkAStep(b *testing.B) {
 		b.SetBytes(size)
 		indices, values := make([]byte, 4*set.Count()), make([]byte, 2*set.Count())
 		for b.Loop() {
-			set.Write(indices, values, file)
+			write(set, indices, values, file, 2)
 		}
 	})
 }

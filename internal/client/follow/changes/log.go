@@ -102,9 +102,12 @@ func (l *Log) Undo() bool {
 			l.file[e.from+int64(offset)] = e.old[i]
 		}
 	}
-	l.entries, l.listed = nil, 0
+	l.Forget()
 	return true
 }
+
+// Forget frees the log's memory, and takes the file as it is now for unchanged.
+func (l *Log) Forget() { l.entries, l.listed, l.hasGaps = nil, 0, false }
 
 // Summary is a Log's entries, in the order of their places.
 type Summary struct {
@@ -123,7 +126,7 @@ func (l *Log) Summary() (s Summary) {
 
 // Within returns the changed elements of the tensor that is the file's bytes [from, to). width is that of an element: 1, 2, 4 or 8.
 func (s Summary) Within(from, to int64, width int) Set {
-	set := None(to-from, width)
+	set := builder{Set: None(to-from, width)}
 	first := sort.Search(len(s.entries), func(i int) bool { return s.entries[i].from+s.longest > from })
 	for _, e := range s.entries[first:] {
 		if e.from >= to || set.IsAll() {
@@ -137,16 +140,16 @@ func (s Summary) Within(from, to int64, width int) Set {
 		}
 		set.addBytes(e.from-from, e.offsets[before(from):before(to)])
 	}
-	return set
+	return set.finish()
 }
 
 // Between returns the elements in which two versions of a tensor differ.
 func Between(old, now []byte, width int) Set {
-	set, room := None(int64(len(now)), width), offsetLists.Get()
+	set, room := builder{Set: None(int64(len(now)), width)}, offsetLists.Get()
 	defer offsetLists.Put(room)
 	for at := 0; at < len(now) && !set.IsAll(); at += spanLen {
 		end := min(at+spanLen, len(now))
 		set.addBytes(int64(at), room.differences(old[at:end], now[at:end]))
 	}
-	return set
+	return set.finish()
 }

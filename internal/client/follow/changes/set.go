@@ -30,40 +30,55 @@ func None(size int64, width int) Set {
 // All returns the set of all the elements of any tensor.
 func All() Set { return Set{isAll: true} }
 
-// IsAll reports whether the tensor is to be taken whole. Count and Write are only for other sets.
+// IsAll reports whether the tensor is to be taken whole. Count and Slices are only for other sets.
 func (s Set) IsAll() bool { return s.isAll }
 
 func (s Set) Count() int64 { return s.count }
 
+// builder makes a Set. It gathers a page's members for as long as they come in order, so that most pages are allocated once.
+type builder struct {
+	Set
+	page    int64
+	members []uint16
+}
+
 // addBytes adds the elements that have the tensor's bytes start+offset. The offsets are in order.
-func (s *Set) addBytes(start int64, offsets []uint16) {
-	for len(offsets) > 0 && !s.isAll {
-		page := (start + int64(offsets[0])) >> s.shift >> pageBits
-		end := (page + 1) << pageBits << s.shift
+func (b *builder) addBytes(start int64, offsets []uint16) {
+	for len(offsets) > 0 && !b.isAll {
+		shift := b.shift & 3
+		b.moveTo((start + int64(offsets[0])) >> shift)
+		end := (b.page + 1) << pageBits << shift
 		n := sort.Search(len(offsets), func(i int) bool { return start+int64(offsets[i]) >= end })
-		members := make([]uint16, n)
-		for i, offset := range offsets[:n] {
-			members[i] = uint16((start + int64(offset)) >> (s.shift & 3))
+		members := b.members
+		for _, offset := range offsets[:n] {
+			members = append(members, uint16((start+int64(offset))>>shift))
 		}
-		s.add(page, slices.Compact(members))
-		offsets = offsets[n:]
+		b.members, offsets = members, offsets[n:]
 	}
 }
 
 // addRange adds the elements that have any of the tensor's bytes [from, to).
-func (s *Set) addRange(from, to int64) {
-	if from >= to {
-		return
+func (b *builder) addRange(from, to int64) {
+	for element := from >> b.shift; from < to && element<<b.shift < to && !b.isAll; element++ {
+		b.moveTo(element)
+		b.members = append(b.members, uint16(element))
 	}
-	first, last := from>>s.shift, (to-1)>>s.shift
-	for first <= last && !s.isAll {
-		page := first >> pageBits
-		var members []uint16
-		for ; first <= last && first>>pageBits == page; first++ {
-			members = append(members, uint16(first))
-		}
-		s.add(page, members)
+}
+
+// moveTo lets an element be the next of members.
+func (b *builder) moveTo(element int64) {
+	if n := len(b.members); n > 0 && (element>>pageBits != b.page || uint16(element) < b.members[n-1]) {
+		b.finish()
 	}
+	b.page = element >> pageBits
+}
+
+func (b *builder) finish() Set {
+	if len(b.members) > 0 && !b.isAll {
+		b.add(b.page, slices.Clone(slices.Compact(b.members)))
+	}
+	b.members = b.members[:0]
+	return b.Set
 }
 
 // add may keep members, which are in order, and changes neither them nor any page's array.
@@ -84,8 +99,6 @@ func merge(a, b []uint16) []uint16 {
 		return b
 	} else if len(b) == 0 {
 		return a
-	} else if a[len(a)-1] < b[0] {
-		return slices.Concat(a, b)
 	}
 	both := make([]uint16, 0, len(a)+len(b))
 	for len(a) > 0 && len(b) > 0 {
@@ -123,30 +136,57 @@ func (s Set) IndexWidth() int {
 	return 4
 }
 
-// Write fills indices with the members in order, and values with those elements of the tensor.
-func (s Set) Write(indices, values, tensor []byte) {
-	if s.IndexWidth() == 8 {
-		writeIndices(view[int64](indices), s.pages)
-	} else {
-		writeIndices(view[int32](indices), s.pages)
-	}
-	[...]func([]byte, []byte, [][]uint16){gather[[1]byte], gather[[2]byte], gather[[4]byte], gather[[8]byte]}[s.shift](values, tensor, s.pages)
+// Slice is some of a set's members, which are written in one go.
+type Slice struct {
+	Before, Count int64 // how many members come before these, and how many these are
+
+	set   Set
+	first int // of its pages
+	pages [][]uint16
 }
 
-func writeIndices[Index int32 | int64](to []Index, pages [][]uint16) {
-	for page, members := range pages {
+// Slices divides the set, so that all cores can work on one large tensor.
+func (s Set) Slices() (all []Slice) {
+	const pagesEach = 64
+	next := Slice{set: s}
+	for pages := range slices.Chunk(s.pages, pagesEach) {
+		next.pages = pages
+		for _, members := range next.pages {
+			next.Count += int64(len(members))
+		}
+		all = append(all, next)
+		next = Slice{Before: next.Before + next.Count, set: s, first: next.first + pagesEach}
+	}
+	return all
+}
+
+// Write fills indices with the members in order, and values with those elements of the tensor.
+func (s Slice) Write(indices, values, tensor []byte) {
+	if s.set.IndexWidth() == 8 {
+		writeIndices(view[int64](indices), s)
+	} else {
+		writeIndices(view[int32](indices), s)
+	}
+	byWidth := [...]func(values, tensor []byte, s Slice){gather[[1]byte], gather[[2]byte], gather[[4]byte], gather[[8]byte]}
+	byWidth[s.set.shift](values, tensor, s)
+}
+
+func writeIndices[Index int32 | int64](to []Index, s Slice) {
+	for page, members := range s.pages {
+		start := Index(s.first+page) << pageBits
 		for i, member := range members {
-			to[i] = Index(page<<pageBits | int(member))
+			to[i] = start + Index(member)
 		}
 		to = to[len(members):]
 	}
 }
 
-func gather[Element any](values, tensor []byte, pages [][]uint16) {
-	to, from := view[Element](values), view[Element](tensor)
-	for page, members := range pages {
+func gather[Element any](values, tensor []byte, s Slice) {
+	to := view[Element](values)
+	for page, members := range s.pages {
+		from := view[Element](tensor)[(s.first+page)<<pageBits:]
 		for i, member := range members {
-			to[i] = from[page<<pageBits|int(member)]
+			to[i] = from[member]
 		}
 		to = to[len(members):]
 	}

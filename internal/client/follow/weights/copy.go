@@ -184,6 +184,9 @@ func (c *Copy) adopt(targets []folder.Target) {
 		if damaged := c.checked[t.SHA256]; damaged != nil && damaged != f {
 			damaged.drop()
 		}
+		if f.log != nil {
+			f.log.Forget() // The pull keeps hold of it.
+		}
 		f.name, f.was, f.log = t.Path, "", nil
 		c.checked[t.SHA256] = f
 	}

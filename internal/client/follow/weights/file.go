@@ -36,16 +36,18 @@ func newFile(kind string) (*file, error) {
 
 func (f *file) path() string { return fmt.Sprintf("%s/%d", descriptors, f.Fd()) }
 
-// mapAll maps the file, which has this size, unless it is mapped or empty.
+// mapAll maps the file, which has this size and is not empty.
 func (f *file) mapAll(size int64) (err error) {
-	if f.bytes != nil || size == 0 {
-		return nil
-	}
 	if f.bytes, err = unix.Mmap(int(f.Fd()), 0, int(size), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED); err != nil {
 		return fmt.Errorf("cannot map shared memory: %w", err)
 	}
-	_ = unix.Madvise(f.bytes, linux.PopulateWrite) // This only spares page faults.
 	return nil
+}
+
+// populated returns n bytes of the mapping, once it has got their pages in one call and not by a fault for each.
+func (f *file) populated(at, n int64) []byte {
+	_ = unix.Madvise(f.bytes[at-at%int64(os.Getpagesize()):at+n], linux.PopulateWrite) // After a failure the faults will do.
+	return f.bytes[at:][:n]
 }
 
 // drop frees the file, as soon as it is on no loan.

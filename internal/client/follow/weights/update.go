@@ -39,7 +39,7 @@ type Change struct {
 type Indices struct {
 	Offset int64 `json:"offset"`
 	Count  int64 `json:"count"`
-	Width  int   `json:"width"`
+	Width  int64 `json:"width"`
 }
 
 // update writes the changed elements of each tensor, or all of them if changed is nil. The version's files must be on loan.
@@ -76,14 +76,17 @@ func (v *version) update(changed []changes.Set) (_ *Update, err error) {
 			c.File, c.Offset = numbers[t.file], t.From
 		case isWhole(i):
 			c.Offset = take(c.Size)
-			writes = append(writes, func() { copy(own.bytes[c.Offset:], t.bytes()) })
+			writes = append(writes, func() { copy(own.populated(c.Offset, c.Size), t.bytes()) })
 		case changed[i].Count() > 0:
-			count, width := changed[i].Count(), changed[i].IndexWidth()
-			c.Indices, c.Size = &Indices{take(count * int64(width)), count, width}, count*int64(t.width())
+			count, indexWidth, width := changed[i].Count(), int64(changed[i].IndexWidth()), int64(t.width())
+			c.Indices, c.Size = &Indices{take(count * indexWidth), count, indexWidth}, count*width
 			c.Offset = take(c.Size)
-			writes = append(writes, func() {
-				changed[i].Write(own.bytes[c.Indices.Offset:c.Offset], own.bytes[c.Offset:][:c.Size], t.bytes())
-			})
+			for _, s := range changed[i].Slices() {
+				writes = append(writes, func() {
+					indices := own.populated(c.Indices.Offset+s.Before*indexWidth, s.Count*indexWidth)
+					s.Write(indices, own.populated(c.Offset+s.Before*width, s.Count*width), t.bytes())
+				})
+			}
 		default:
 			continue
 		}

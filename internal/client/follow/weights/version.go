@@ -68,7 +68,12 @@ func (c *Copy) read(commit string, targets []folder.Target) (*version, error) {
 				return fmt.Errorf("%q: %w", targets[i].Path, err)
 			}
 		}
-		return v.files[i].mapAll(targets[i].Size)
+		if f := v.files[i]; f.bytes == nil {
+			if err = f.mapAll(targets[i].Size); err == nil {
+				f.populated(0, targets[i].Size)
+			}
+		}
+		return err
 	}); err != nil {
 		return nil, err
 	}
