@@ -65,7 +65,7 @@ func (c *loopCmd) Run(ctx context.Context, out *figures) error {
 		}
 		set(way+"_worst_s", measured.quantile(way+"_s", 1))
 	}
-	set("server_copies_x", measured.quantile("copies", 1))
+	set("server_copies_x", measured.quantile("memory_copies_x", 1))
 	set("pause_over_scatter_x", measured.median("memory_server_pause_s")/measured.median("delta_server_pause_s"))
 	set("over_files_x", measured.median("memory_s")/measured.median("files_s"))
 	set("over_delta_x", measured.median("memory_s")/measured.median("delta_s"))
@@ -186,7 +186,7 @@ func (r *loopRun) ship(ctx context.Context, step int, version *checkpoint.Checkp
 	fmt.Printf("%-6s %.3f s: the trainer paused for %.3f, and had sent it after %.3f. The last server paused for %.3f\n", r.way, note("_s", last.Ended-began),
 		note("_trainer_pause_s", sent[0].Paused-began), note("_sent_s", sent[0].Ended-began), note("_server_pause_s", last.Ended-last.Paused))
 	if r.way == "memory" {
-		r.measured.add("copies", checked[0].Peak/float64(saved.Size()))
+		fmt.Printf("%-6s A follower had %.3f copies at most\n", "", note("_copies_x", checked[0].Peak/float64(saved.Size())))
 	}
 	return nil
 }

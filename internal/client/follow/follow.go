@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"runtime"
+	"runtime/debug"
 	"sync"
 	"time"
 
@@ -17,6 +18,8 @@ import (
 	"granary/internal/client/follow/weights"
 	"granary/internal/client/pull"
 )
+
+const largePull = 64 << 20
 
 var errStopped = errors.New("the granary process has been told to end")
 
@@ -40,7 +43,12 @@ func New(p *pull.Puller) *Follower {
 		if err := f.copy.AwaitApplied(ctx, r.Commit); err != nil {
 			return fmt.Errorf("a model has not taken it: %w", err)
 		}
-		go runtime.GC() // The garbage of several steps would otherwise add up to as much as a small model.
+		// A step's garbage would add up to as much as a small model. The next step needs those pages again, but not those of a larger pull.
+		if r.Bytes.Hub+r.Bytes.Peers > largePull {
+			go debug.FreeOSMemory()
+		} else {
+			go runtime.GC()
+		}
 		return nil
 	}
 	p.KeepIn(f.copy)
