@@ -45,17 +45,17 @@ def test_the_first_update_has_every_tensor_and_a_step_only_its_changes(trainer):
     model, commit = blank(first), trainer.push(first)
     with granary.Follower(trainer.repo) as follower:
         update = next(follower)
-        assert update.commit == commit
+        assert (update.commit, update.step) == (commit, 1)
         taken = {name: values for name, indices, values in update.changes() if indices is None}
         update.apply(model)
         assert_same(model, first)
         assert follower.poll(0.05) is None
         memory, version = set(shared_memory(follower.pid)), first
-        for _ in 2, 3:
+        for step in 2, 3:
             before, version = version, stepped(version) | {"layers.1.weight": first["layers.1.weight"]}
             commit = trainer.push(version)
             update = next(follower)
-            assert update.commit == commit
+            assert (update.commit, update.step) == (commit, step)
             assert_has_only(update, before, version)
             update.apply(model)
             assert_same(model, version)
@@ -108,7 +108,7 @@ def test_releases_rollbacks_and_preparations(cluster, trainer):
                     assert next(newcomer).commit == commits[0]
             cluster.run("release", trainer.repo, "prod", *how)
             update = next(follower)
-            assert update.commit == commits[wanted]
+            assert (update.commit, update.step) == (commits[wanted], wanted + 1)
             assert_has_only(update, dict(model), versions[wanted])
             update.apply(model)
             assert_same(model, versions[wanted])

@@ -78,8 +78,8 @@ func (f *Follower) Run(ctx context.Context, first *channel.Channel, m *Meeting) 
 			c.Close()
 		}
 	})
-	err := f.puller.Follow(ctx, func(pull.Result) error {
-		f.copy.Announce("")
+	err := f.puller.Follow(ctx, func(r pull.Result) error {
+		f.copy.Announce(r.Step)
 		return nil
 	})
 	m.Close()
