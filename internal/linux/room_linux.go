@@ -21,8 +21,16 @@ func IsInMemory(f *os.File) bool {
 // what the file system, the machine and the process's control groups have free. It is zero for any other folder, or if it is unknown.
 func RoomInMemory(dir string) int64 {
 	var disk unix.Statfs_t
+	if unix.Statfs(dir, &disk) != nil || disk.Type != unix.TMPFS_MAGIC {
+		return 0
+	}
+	return min(FreeBytes(&disk), FreeMemory())
+}
+
+// FreeMemory returns the least of what the machine and the process's control groups have free, or zero if that is unknown.
+func FreeMemory() int64 {
 	proc, err := procfs.NewDefaultFS()
-	if err != nil || unix.Statfs(dir, &disk) != nil || disk.Type != unix.TMPFS_MAGIC {
+	if err != nil {
 		return 0
 	}
 	memory, err := proc.Meminfo()
@@ -31,7 +39,7 @@ func RoomInMemory(dir string) int64 {
 	}
 	self, _ := proc.Self()
 	groups, _ := self.Cgroups() // A kernel may have none.
-	return roomInGroups("/sys/fs/cgroup", groups, min(FreeBytes(&disk), int64(*memory.MemAvailableBytes)))
+	return roomInGroups("/sys/fs/cgroup", groups, int64(*memory.MemAvailableBytes))
 }
 
 // roomInGroups lowers room to what each of the groups, and each above them, has free.

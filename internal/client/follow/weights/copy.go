@@ -161,7 +161,7 @@ func (c *Copy) awaitReturn(ctx context.Context, f *file) bool {
 	} else if c.waitedSince.IsZero() {
 		c.waitedSince = time.Now()
 	}
-	if linux.RoomInMemory("/dev/shm") > 2*sizeOf(c.targets) {
+	if linux.FreeMemory() > 2*sizeOf(c.targets) {
 		var cancel func()
 		ctx, cancel = context.WithDeadline(ctx, c.waitedSince.Add(patience))
 		defer cancel()
