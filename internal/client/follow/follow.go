@@ -9,6 +9,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"runtime"
+	"runtime/debug"
 	"sync"
 	"time"
 
@@ -16,6 +18,8 @@ import (
 	"granary/internal/client/follow/weights"
 	"granary/internal/client/pull"
 )
+
+const largePull = 64 << 20
 
 var errStopped = errors.New("the granary process has been told to end")
 
@@ -38,6 +42,12 @@ func New(p *pull.Puller) *Follower {
 	p.Reload = func(ctx context.Context, r pull.Result) error {
 		if err := f.copy.AwaitApplied(ctx, r.Commit); err != nil {
 			return fmt.Errorf("a model has not taken it: %w", err)
+		}
+		// A step's garbage would add up to as much as a small model. The next step needs those pages again, but not those of a larger pull.
+		if r.Bytes.Hub+r.Bytes.Peers > largePull {
+			go debug.FreeOSMemory()
+		} else {
+			go runtime.GC()
 		}
 		return nil
 	}
@@ -68,8 +78,8 @@ func (f *Follower) Run(ctx context.Context, first *channel.Channel, m *Meeting) 
 			c.Close()
 		}
 	})
-	err := f.puller.Follow(ctx, func(pull.Result) error {
-		f.copy.Announce("")
+	err := f.puller.Follow(ctx, func(r pull.Result) error {
+		f.copy.Announce(r.Step)
 		return nil
 	})
 	m.Close()

@@ -161,7 +161,7 @@ func (c *Copy) awaitReturn(ctx context.Context, f *file) bool {
 	} else if c.waitedSince.IsZero() {
 		c.waitedSince = time.Now()
 	}
-	if linux.RoomInMemory("/dev/shm") > 2*sizeOf(c.targets) {
+	if linux.FreeMemory() > 2*sizeOf(c.targets) {
 		var cancel func()
 		ctx, cancel = context.WithDeadline(ctx, c.waitedSince.Add(patience))
 		defer cancel()
@@ -183,6 +183,9 @@ func (c *Copy) adopt(targets []folder.Target) {
 		f := c.fileOf(t)
 		if damaged := c.checked[t.SHA256]; damaged != nil && damaged != f {
 			damaged.drop()
+		}
+		if f.log != nil {
+			f.log.Forget() // The pull keeps hold of it.
 		}
 		f.name, f.was, f.log = t.Path, "", nil
 		c.checked[t.SHA256] = f
