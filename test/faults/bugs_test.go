@@ -3,6 +3,17 @@ package faults
 // noChunkCheck leaves reads from shards without their last check. Cache files keep theirs.
 var noChunkCheck = edit{"t.table.Scan(off, part, edge); err != nil {", "t.table.Scan(off, part, edge); false {"}
 
+// wrongRecord flips a bit in each block of a record, under checksums that are right.
+var wrongRecord = edit{"func encode(k Key, b pushed.Bundle) (outline, pages []byte) {\n", `func encode(k Key, b pushed.Bundle) (outline, pages []byte) {
+	b = append(b[:0:0], b...)
+	for i := range b {
+		b[i].Coded = append([]byte{}, b[i].Coded...)
+		if n := len(b[i].Coded); n > 0 {
+			b[i].Coded[n/2] ^= 1
+		}
+	}
+	`}
+
 // plantedBugs are built into copies of the product, to show that each check can fail.
 var plantedBugs = []struct {
 	name    string
@@ -114,6 +125,9 @@ var plantedBugs = []struct {
 	{name: "granary pull believes its peers", breaks: RightBytes, needs: "servers,drawn faults", edits: []edit{
 		{"if sum.Sum() != p.Hash {", "if false {"},
 		{"|| sum != f.SHA256 {", "{"}}},
+	{name: "the feed has a wrong record", breaks: Recovers, needs: "ranks,drawn faults", edits: []edit{wrongRecord}},
+	{name: "a chain is in the wrong order", breaks: Recovers, needs: "ranks,drawn faults", edits: []edit{
+		{"steps := plan.Steps(b.files[i].SHA256)", "steps := plan.Steps(b.files[i].SHA256)\nslices.Reverse(steps)"}}},
 	{name: "granary pull moves the ref before it has the files", breaks: AllOrNone, needs: "servers,drawn faults", edits: []edit{
 		{"targets := c.targets(rev.Chosen, blob)", `_ = c.replace(context.Background(), "refs/"+rev.Name, []byte(rev.Commit))
 		targets := c.targets(rev.Chosen, blob)`}}},

@@ -38,6 +38,9 @@ var allMishaps = []mishap{
 	{"fill the disk", "gateway", []int{1, 2}, false, (*nemesis).fillDisk},
 	{"refuse writes", "host stager gateway", []int{1, 3}, false, (*nemesis).refuseWrites},
 	{"hang up", "gateway", []int{1}, false, (*nemesis).hangUp},
+	{"throttle", "stager", []int{1}, false, (*nemesis).throttle},
+	{"freeze", "gateway", []int{1}, false, (*nemesis).pause},
+	{"answer late", "host", []int{3, 11, 20}, false, (*nemesis).answerLate},
 }
 
 // shuffleDeck makes the deck from the mishaps that the plan has.
@@ -100,6 +103,21 @@ func (n *nemesis) flap(hosts []string) (func() error, error) {
 		defer time.Sleep(rand.N(400 * time.Millisecond))
 		return errors.Join(err, n.cluster.Revive(hosts...))
 	}), nil
+}
+
+// throttle leaves nodes a third of their time, as another tenant of their machines would. Nothing fails, and all is slow.
+func (n *nemesis) throttle(nodes []string) (func() error, error) {
+	const slice = 10 * time.Millisecond
+	return repeat(func() error {
+		err := n.cluster.Pause(nodes...)
+		time.Sleep(2 * slice)
+		defer time.Sleep(slice)
+		return errors.Join(err, n.cluster.Resume(nodes...))
+	}), nil
+}
+
+func (n *nemesis) answerLate(hosts []string) (func() error, error) {
+	return n.set(hosts, "--latency=1500ms")
 }
 
 // repeat runs step again and again in the background, until it fails or stop is called.

@@ -33,7 +33,8 @@ const (
 // A step is one commit in the history, so it is judged as any other: a tree with shards of two steps breaks promise 4.
 type rankedJob struct {
 	user
-	run *run
+	run    *run
+	takers *stepTakers
 }
 
 func (j *rankedJob) train(ctx context.Context) {
@@ -53,10 +54,16 @@ func (j *rankedJob) train(ctx context.Context) {
 		for step := 0; created && step < stepsInRepo && ctx.Err() == nil; step++ {
 			e := j.save(repo, weights, clients)
 			e = j.History.record(&stockmimic.Client{Endpoint: clients[0].Endpoint}, e, func(e *Event) error { return j.pushStep(ctx, e, clients, users) })
+			if e.Commit == "" { // The run is over.
+				break
+			}
+			j.takers.pushed(ctx, e)
 			attempt(ctx, func(ctx context.Context) bool { return j.readStep(ctx, e, step+1) })
 			weights = weights.Next(checkpoint.Step)
 			j.think(time.Second)
+			j.takers.beforeNext()
 		}
+		j.takers.leaveRepo()
 		for len(repos) > trainedKept && attempt(ctx, func(ctx context.Context) bool {
 			return j.History.delete(ctx, j.anyGateway(repos[0]), repos[0]).gone()
 		}) {

@@ -203,8 +203,9 @@ func (r *run) startClients(ctx context.Context, background *sync.WaitGroup) {
 		defer r.awaitMore(ctx, "a version of "+t.owner+" leans on a patched one", &t.deep, 0)
 	}
 	if r.plan.has("ranks") {
-		job := &rankedJob{user: w.newUser(ranksStream), run: r}
+		job := &rankedJob{user: w.newUser(ranksStream), run: r, takers: r.fleet.newStepTakers()}
 		background.Go(func() { job.train(ctx) })
+		defer r.await(ctx, "followers have taken the ranks' patches", job.takers.worked)
 		defer r.awaitMore(ctx, "the ranks have pushed a step", &r.steps, 0)
 	}
 	if r.plan.has("buckets") {

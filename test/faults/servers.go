@@ -94,8 +94,12 @@ func (f *fleet) summary() map[string]int {
 
 // worked returns nil once every way of fetching has been used, a lie has been told, every chore has run beside a pull, and a release has been rolled back.
 func (f *fleet) worked(context.Context) error {
+	return f.hasCounted("into a cache", "into a folder", "from peers", "patched", "lies", "beside prune", "beside rm", "beside download", "beside verify", "prepared", "rolled back")
+}
+
+func (f *fleet) hasCounted(all ...string) error {
 	counts := f.summary()
-	for _, what := range []string{"into a cache", "into a folder", "from peers", "patched", "lies", "beside prune", "beside rm", "beside download", "beside verify", "prepared", "rolled back"} {
+	for _, what := range all {
 		if counts[what] == 0 {
 			return fmt.Errorf("nothing counts as %q in %v", what, counts)
 		}
