@@ -92,13 +92,18 @@ func (p *Plan) isWard(s *Source) bool {
 // cover takes on the duties of the wards that come before the first one that works. That one covers for those after it.
 func (p *Plan) cover(now time.Time) {
 	p.covered = peering.Duties{}
-	for i, w := range p.wards {
+	for _, w := range p.wards {
 		if !p.isMissing(now, w.Key) {
-			p.handBack(p.wards[i:])
-			return
+			break
 		}
 		p.covered.Import |= w.Import
 		p.covered.Hub |= w.Hub
+	}
+	// A ward may turn out to be there, or the tracker may give its stripes to another server.
+	for i := len(p.fetches) - 1; i >= 0; i-- {
+		if f := p.fetches[i]; f.covers && (p.duties.Hub|p.covered.Hub)&peering.StripeOf(f.Part) == 0 {
+			p.cancel(f)
+		}
 	}
 }
 
@@ -113,19 +118,6 @@ func (p *Plan) isMissing(now time.Time, key peering.Key) bool {
 	}
 	const toConnect = 3 // round trips
 	return s.silent || min(now.Sub(p.admitted), now.Sub(s.since)) > absentAfter+toConnect*max(s.RoundTrip, p.meanRoundTrip())
-}
-
-// handBack cancels what was asked of the hub in place of wards, of which the first has turned out to be there.
-func (p *Plan) handBack(wards []peering.Ward) {
-	var stripes peering.Stripes
-	for _, w := range wards {
-		stripes |= w.Hub
-	}
-	for i := len(p.fetches) - 1; i >= 0; i-- {
-		if f := p.fetches[i]; f.covers && stripes&peering.StripeOf(f.Part) != 0 {
-			p.cancel(f)
-		}
-	}
 }
 
 // imports returns the stripes that this server now brings into its rack.
