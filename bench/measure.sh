@@ -43,6 +43,8 @@ for name; do
 		bench fleet --hosts 30 --gateways 4 --host-latency 0s --host-bandwidth 1GB \
 			--servers 2500 --per-process 250 --size 8MiB --part 64KiB --link 300KB --disturb
 		;;
+	churn) bench sites --hosts 30 --stagers 3 --away 80ms --link 50MB --servers 12 --rack-size 12 --size 48MB --pause 2s --steps 6 --churn 8 ;;
+	cold) bench sites --hosts 30 --stagers 3 --away 80ms --link 50MB --servers 4 --size 192MB --pause 2s --steps 2 --churn 1 --slow-join 24 ;;
 	server) go test ./test/e2e -run none -bench PullCost -benchtime 1x ;;
 	patches) go test ./test/e2e -run none -bench PatchCost -benchtime 1x ;; # GRANARY_CHECKPOINTS names a folder that finetune/finetune.py filled
 	download) bench stages --size 1GB --repeats 1 --pushes tensors,tensors+empty+cold && bench ship --parts pulls --size 1GB --repeats 1 ;;

@@ -31,6 +31,7 @@ type sitesCmd struct {
 	Pause    time.Duration     `default:"5s" help:"The time between two steps."`
 	Churn    int               `placeholder:"STEPS" help:"In place of the cut: this many steps in which a follower of each site freezes or dies, and another joins. Then one joins in mid-run, and a site is lost."`
 	Beat     time.Duration     `default:"1s" help:"The time between two steps while that one joins."`
+	SlowJoin int               `default:"1" placeholder:"N" help:"A follower that joins alone runs one part in N of the time until it has a version, as if the checkpoint were larger."`
 	Change   checkpoint.Change `default:"step" enum:"small-step,step,trained,tuned,dense" help:"What each step changes: ${enum}."`
 	Data     dataFlags         `embed:"" set:"size=256MB"`
 	Target   targetFlags       `embed:""`
@@ -226,7 +227,9 @@ func (r *sitesRun) join(ctx context.Context, s *site) error {
 		return err
 	}
 	joiner, began := s.servers[len(s.servers)-1:], time.Now()
+	release := r.throttle(ctx, joiner)
 	got, err := joiner.await()
+	release()
 	if err != nil {
 		return err
 	}

@@ -100,8 +100,10 @@ func (r *sitesRun) joinInMidRun(ctx context.Context, s *site) error {
 	var joining errgroup.Group
 	joining.Go(func() error {
 		defer isCurrent.Store(true)
+		release := r.throttle(ctx, followers{joiner})
 		for fromHub := int64(0); ; {
 			p, err := joiner.next()
+			release()
 			fromHub += p.Bytes.Hub
 			if err != nil || p.Commit == latest.Load() {
 				r.add("mid_run_join_s", time.Since(began).Seconds())
@@ -114,6 +116,7 @@ func (r *sitesRun) joinInMidRun(ctx context.Context, s *site) error {
 	for err == nil && !isCurrent.Load() {
 		if err = r.pushNext(ctx); err == nil {
 			latest.Store(r.commit)
+			r.add("steps_while_joining", 1)
 			_, err = everybody.awaitCommit(r.commit)
 			clock.Sleep(ctx, r.Beat)
 		}
@@ -122,6 +125,19 @@ func (r *sitesRun) joinInMidRun(ctx context.Context, s *site) error {
 		joiner.stop()
 	}
 	return errors.Join(err, joining.Wait(), everybody.check(r.saved))
+}
+
+// throttle slows the followers down as SlowJoin says, until release is called.
+func (r *sitesRun) throttle(ctx context.Context, slowed followers) (release func()) {
+	ctx, release = context.WithCancel(ctx)
+	go func() {
+		for r.SlowJoin > 1 && clock.Sleep(ctx, slowSlice) == nil {
+			slowed.signal(syscall.SIGSTOP)
+			clock.Sleep(ctx, time.Duration(r.SlowJoin-1)*slowSlice)
+			slowed.signal(syscall.SIGCONT)
+		}
+	}()
+	return release
 }
 
 // lose replaces all of a site's followers at once.
@@ -147,6 +163,7 @@ func (r *sitesRun) setChurnFigures(out *figures) {
 	out.set("churn_p95_s", churning)
 	out.set("churn_over_calm_x", churning/calm)
 	out.set("mid_run_join_x", r.median("mid_run_join_s")/(r.median("join_s")+r.median("calm_pull_s")))
+	out.set("mid_run_steps", r.count("steps_while_joining"))
 	out.set("mid_run_joiner_x", r.median("mid_run_joiner_x"))
 	out.set("lost_site_x", r.median("lost_site_x"))
 }
