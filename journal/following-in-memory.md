@@ -49,6 +49,6 @@ Its peak is 2.2 copies at 32 MB, 1.22 at 270 MB and 1.15 at 700 MB, which is abo
 
 ## Not done
 
-- The follower does not patch before the commit. Its log could undo an abandoned attempt, but until then no process could be given the live version.
+- The follower may fetch early, but does not patch before the commit. Its log could undo an abandoned attempt, but until then no process could be given the live version.
 - A peer that is still fetching the version before finds its parts overwritten, and takes them from the hub.
 - vLLM was not run. `changes()` follows the reference of its `CheckpointWeightPatch`.
