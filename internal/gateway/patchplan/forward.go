@@ -103,7 +103,7 @@ func (p *Planner) place(ctx context.Context, gen uint64, bundle recode.Offered, 
 			}
 		}
 		offered := bundle
-		offered.IfIdle, offered.MayPass = o.ifIdle, o.mayPass
+		offered.IfBelow, offered.MayPass = o.ifBelow, o.mayPass
 		if o.ifHeld {
 			offered.IfHeld = gen
 		}

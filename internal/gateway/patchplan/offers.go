@@ -30,6 +30,8 @@ const (
 	// Coding and storing are each late after so many times the usual, and never sooner than these.
 	timesUsual                = 2
 	leastCoding, leastStoring = 400 * time.Millisecond, 1500 * time.Millisecond
+	// A stager takes over a queued bundle if it has no queue itself, and repeats a late one only if it has idle cores.
+	toMove, toRepeat recode.Load = 125, 50
 	// A stager that has to fetch the base has so many times the patience.
 	coldPatience = 3
 	judgeEvery   = 50 * time.Millisecond
@@ -46,7 +48,10 @@ const (
 )
 
 // terms are those of recode.Offered.
-type terms struct{ ifHeld, ifIdle, mayPass bool }
+type terms struct {
+	ifHeld, mayPass bool
+	ifBelow         recode.Load
+}
 
 // offer is a call that is under way. It may have been withdrawn.
 type offer struct {
@@ -118,24 +123,29 @@ func (p *placing) Judge() error {
 
 // Plan makes another offer if all that are open are late.
 func (p *placing) Plan(context.Context) error {
-	var moving, isTaken int
+	if !slices.ContainsFunc(p.open, func(o *offer) bool { return p.isMoving(o) && !o.waitsForIdle() }) {
+		p.withdraw((*offer).waitsForIdle) // It is made again without that term.
+	}
+	var moving, taken int
 	for _, o := range p.open {
-		if !p.isStuck(o) && !p.signsOf(o.to.Name).isSilent {
-			if !p.isLate(o) {
-				return nil
-			} else if o.stage != unanswered {
-				moving++
-			}
+		if p.isAlive(o) && !p.isLate(o) {
+			return nil
+		} else if p.isMoving(o) {
+			moving++
 		}
 		if o.stage >= coding {
-			isTaken++
+			taken++
 		}
 	}
 	switch {
 	case moving >= kept.HolderCount:
+	case len(p.untried) > 0 && moving == 0:
+		p.offerTo(&p.untried, terms{ifHeld: true, mayPass: !p.hasBegun})
+	case len(p.untried) > 0 && taken == 0:
+		p.offerTo(&p.untried, terms{ifHeld: true, ifBelow: toMove})
 	case len(p.untried) > 0:
-		if isTaken == 0 || moving == 0 || p.repeats.Spend() {
-			p.offerTo(&p.untried, terms{ifHeld: true, ifIdle: moving > 0, mayPass: !p.hasBegun})
+		if p.repeats.Spend() {
+			p.offerTo(&p.untried, terms{ifHeld: true, ifBelow: toRepeat})
 		}
 	case slices.ContainsFunc(p.open, func(o *offer) bool { return !p.isStuck(o) }):
 	case len(p.lacking) > 0:
@@ -172,6 +182,12 @@ func (p *placing) isLate(o *offer) bool {
 	return p.waited(o.since) > p.storing.limit(leastStoring)
 }
 
+func (o *offer) waitsForIdle() bool { return o.ifBelow != 0 && o.stage < coding }
+
+func (p *placing) isAlive(o *offer) bool { return !p.isStuck(o) && !p.signsOf(o.to.Name).isSilent }
+
+func (p *placing) isMoving(o *offer) bool { return o.stage != unanswered && p.isAlive(o) }
+
 // isStuck reports whether the offer's stager gets on with no bundle at all.
 func (p *placing) isStuck(o *offer) bool {
 	signs, limit := p.signsOf(o.to.Name), patience+roundTrips*p.leaderDelay()
@@ -204,7 +220,7 @@ func (p *placing) Handle(_ context.Context, n news) (replan bool, _ error) {
 	return false, nil
 }
 
-// give sends the body, and withdraws the offers that have not been taken. Their stagers are the first to be asked again.
+// give sends the body, and withdraws the offers that have not been taken.
 func (p *placing) give(to *offer) {
 	if slices.ContainsFunc(p.open, func(o *offer) bool { return o.stage >= coding }) {
 		hedge.LateCoder.Count(1)
@@ -213,13 +229,18 @@ func (p *placing) give(to *offer) {
 	}
 	to.stage = coding
 	to.verdict <- true
+	p.withdraw(func(o *offer) bool { return o.stage < coding })
+}
+
+// withdraw ends some offers. Their stagers are the first to be asked again.
+func (p *placing) withdraw(isUnwanted func(*offer) bool) {
 	var withdrawn []remote.Member
 	p.open = slices.DeleteFunc(p.open, func(o *offer) bool {
-		if o.stage < coding {
+		if isUnwanted(o) {
 			o.verdict <- false
 			withdrawn = append(withdrawn, o.to)
 		}
-		return o.stage < coding
+		return isUnwanted(o)
 	})
 	p.untried = append(withdrawn, p.untried...)
 }

@@ -36,6 +36,7 @@ type modelStager struct {
 	pauses, dies  bool // at modelFaultAt
 	isNew         bool
 	places, cores *fair.Pool
+	offered       atomic.Int64
 	progressed    atomic.Pointer[time.Time]
 }
 
@@ -58,29 +59,34 @@ func (m *modelStep) work(ctx context.Context, s *modelStager, d time.Duration) e
 }
 
 func (m *modelStep) serve(ctx context.Context, o *offer, isHeld bool, say func(rpc.Note)) (none recode.Stored, _ error) {
-	s, rank := m.stagers[o.to.Name], new(atomic.Int64)
+	s := m.stagers[o.to.Name]
 	if err := m.work(ctx, s, time.Millisecond); err != nil || o.ifHeld && !isHeld {
 		return recode.Stored{NotHeld: true}, err
 	}
 	ctx, withdraw := context.WithCancel(ctx)
 	defer withdraw()
-	given := make(chan struct{})
 	go func() {
 		select {
 		case isGiven := <-o.verdict:
 			if !isGiven {
 				withdraw()
 			}
-			close(given)
 		case <-ctx.Done():
 		}
 	}()
-	if o.ifIdle {
-		rank.Store(1)
+	sayQueued := sync.OnceFunc(func() { say(recode.Queued) })
+	for !o.ifBelow.Allows(s.offered.Add(1), modelCores) {
+		s.offered.Add(-1)
+		sayQueued()
+		if err := clock.Sleep(ctx, 15*time.Millisecond); err != nil {
+			return none, err
+		}
 	}
+	coded := sync.OnceFunc(func() { s.offered.Add(-1) })
+	defer coded()
 	if !s.places.TryAcquire(0, 1) {
-		say(recode.Queued)
-		if err := s.places.AcquireRanked(ctx, 0, 1, rank); err != nil {
+		sayQueued()
+		if err := s.places.Acquire(ctx, 0, 1); err != nil {
 			return none, err
 		}
 	}
@@ -114,6 +120,7 @@ func (m *modelStep) serve(ctx context.Context, o *offer, isHeld bool, say func(r
 	}); err != nil {
 		return none, err
 	}
+	coded()
 	say(recode.Coded)
 	return recode.Stored{Ref: bundle.Ref{Gen: 1}}, m.work(ctx, s, modelPack)
 }

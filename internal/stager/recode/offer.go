@@ -7,10 +7,8 @@ import (
 	"context"
 	"errors"
 	"io"
-	"math"
 	"net/http"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"granary/internal/format/bundle"
@@ -36,8 +34,8 @@ type Offered struct {
 	BodyLen int64
 	// IfHeld, unless it is zero, is a generation without which the stager is to leave the bundle to others.
 	IfHeld uint64
-	// IfIdle puts it behind the user's other bundles, since another stager is getting on with it.
-	IfIdle bool
+	// IfBelow, unless it is zero, has it wait until this stager is less busy than that, since another is getting on with it.
+	IfBelow Load
 	// MayPass lets the stager pass, if another holder has stored the previous version. So work that has moved stays there.
 	MayPass bool
 	// MoreFor is how long the trainer will go on sending at least, during which a pack can wait to be filled.
@@ -63,7 +61,7 @@ type arrival struct {
 
 	// These are set if it has come as an offer.
 	offer     *rpc.Offer
-	ifIdle    bool
+	coded     func()
 	moreUntil time.Time
 	memory    int64 // what it holds of the requests'
 }
@@ -71,9 +69,10 @@ type arrival struct {
 // isOpen reports whether the gateway may still give the bundle to another stager.
 func (a *arrival) isOpen() bool { return a.offer != nil && a.Body == nil }
 
-func (a *arrival) say(note rpc.Note) {
+func (a *arrival) noteCoded() {
 	if a.offer != nil {
-		a.offer.Say(note)
+		a.coded()
+		a.offer.Say(Coded)
 	}
 }
 
@@ -86,8 +85,13 @@ func (r *Receiver) registerStore(mux *http.ServeMux, way *rightofway.Way) {
 		} else if in.MayPass && r.holdings.wasMadeElsewhere(in.BundlePlan) {
 			return Stored{Passed: true}, nil
 		}
+		coded, err := r.backlog.enter(ctx, in.IfBelow, func() { offer.Say(Queued) })
+		if err != nil {
+			return out, err
+		}
+		defer coded()
 		defer way.Take()()
-		a := &arrival{Sent: in.Sent, bodyLen: in.BodyLen, offer: offer, ifIdle: in.IfIdle, moreUntil: time.Now().Add(in.MoreFor)}
+		a := &arrival{Sent: in.Sent, bodyLen: in.BodyLen, offer: offer, coded: coded, moreUntil: time.Now().Add(in.MoreFor)}
 		out.Ref, err = r.receive(piece.ForUser(ctx), a)
 		r.requests.all.Release(a.memory)
 		if out.Ref.Gen != 0 {
@@ -100,15 +104,10 @@ func (r *Receiver) registerStore(mux *http.ServeMux, way *rightofway.Way) {
 // takePlace waits until the bundle is among the next to be coded. The place is given back when its last span begins, or by leave.
 func (t *task) takePlace(ctx context.Context, a *arrival) error {
 	if !t.places.TryAcquire(t.owner, 1) {
-		rank := t.left
 		if a.isOpen() {
-			a.say(Queued)
+			a.offer.Say(Queued)
 		}
-		if a.isOpen() && a.ifIdle {
-			rank = new(atomic.Int64)
-			rank.Store(math.MaxInt64)
-		}
-		if err := t.places.AcquireRanked(ctx, t.owner, 1, rank); err != nil {
+		if err := t.places.AcquireRanked(ctx, t.owner, 1, t.left); err != nil {
 			return err
 		}
 	}

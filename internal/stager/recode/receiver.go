@@ -127,7 +127,7 @@ func (r *Receiver) storeOnce(ctx context.Context, a *arrival) (_ bundle.Ref, lea
 			return err
 		})
 		if err == nil {
-			a.say(Coded)
+			a.noteCoded()
 			endRecord = r.Feed.Begin(feed.Key{Repo: a.Repo, Bundle: a.Hash}, a.patched)
 		}
 		return Patch{Member: member, looksSafe: len(leaning.weakCarriers()) == 0, moreUntil: a.moreUntil}, err
