@@ -118,6 +118,7 @@ func (s *Stager) Register(mux *http.ServeMux) {
 	s.receiver.RegisterPatched(mux, s.way)
 	recode.WholeReceiver{Receiver: s.receiver, Spare: s.room, Way: s.way}.Register(mux)
 	DropCache.Handle(mux, func(_ context.Context, none struct{}) (struct{}, error) {
+		s.receiver.ForgetRuns()
 		s.hasher.Drop()
 		s.coder.Latest.Drop()
 		return none, cmp.Or(s.shelf.Drop(), s.feed.Drop())

@@ -63,9 +63,10 @@ type holding struct {
 
 // holdings is safe for concurrent use.
 type holdings struct {
-	coder *Coder
-	steps *activity
-	live  *lru.Cache[xet.Hash, holding]
+	coder   *Coder
+	steps   *activity
+	live    *lru.Cache[xet.Hash, holding]
+	filling sync.Mutex // is locked during the work on one bundle
 
 	mu               sync.Mutex
 	untold, unfilled map[xet.Hash]bool
@@ -197,6 +198,22 @@ func (h *holdings) tell(ctx context.Context, bundles []holding) {
 	})
 }
 
+// ForgetRuns ends the filling of copies until the next step. None is written after it has returned.
+func (r *Receiver) ForgetRuns() {
+	r.holdings.filling.Lock()
+	defer r.holdings.filling.Unlock()
+	r.holdings.live.Purge()
+}
+
+func (h *holdings) fillIfLive(ctx context.Context, d storage.Described, lineage storage.Lineage) error {
+	h.filling.Lock()
+	defer h.filling.Unlock()
+	if !h.live.Contains(d.Hash) {
+		return nil
+	}
+	return h.fillFor(ctx, d, lineage)
+}
+
 // fill readies this stager for the bundles' next versions. If a step begins, it leaves the rest for later.
 func (h *holdings) fill(ctx context.Context, bundles []holding) {
 	if len(bundles) == 0 {
@@ -216,7 +233,7 @@ func (h *holdings) fill(ctx context.Context, bundles []holding) {
 			h.note(b.newest, h.unfilled)
 		} else if d := lineage[b.Hash]; d.Generation.Ref.Gen == 0 {
 			h.live.Remove(b.Hash)
-		} else if err := h.fillFor(ctx, d, lineage); err != nil {
+		} else if err := h.fillIfLive(ctx, d, lineage); err != nil {
 			slog.Debug("this stager is not ready for a bundle's next version", "bundle", b.Hash.String(), "error", err)
 		}
 	}
