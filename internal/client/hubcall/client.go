@@ -64,6 +64,7 @@ type Client struct {
 	// Warn, if set, is told when a mirror answers with a commit that may be out of date. It is not told the same twice in a row.
 	Warn func(message string)
 
+	detours            *detours // nil unless FromEnvironment has made the client
 	sent, received     atomic.Int64
 	atOnce, mostAtOnce atomic.Int64 // of requests
 	passes             passes
@@ -73,7 +74,7 @@ type Client struct {
 
 // About returns a client of the same hub for another repository.
 func (c *Client) About(repoType, repo string) *Client {
-	return &Client{Endpoint: c.Endpoint, Token: c.Token, Type: repoType, Repo: repo, HTTP: c.HTTP, TokenAdvice: c.TokenAdvice}
+	return &Client{Endpoint: c.Endpoint, Token: c.Token, Type: repoType, Repo: repo, HTTP: c.HTTP, TokenAdvice: c.TokenAdvice, detours: c.detours}
 }
 
 // Received returns the number of body bytes that have arrived so far, including those of failed tries.
@@ -161,6 +162,14 @@ func (c *Client) try(ctx context.Context, r request, h *headway, read func(*http
 		req.URL, req.Token = c.Endpoint+r.path, c.Token()
 	}
 
+	connections, answering := c.HTTP, stallLimit
+	if r.upload == nil && r.signedURL == "" {
+		connections = c.toHub()
+	}
+	if c.detours != nil && isUrgent(ctx) && c.detours.hasBalancer() {
+		answering = urgentStallLimit
+	}
+
 	silence := stallLimit + r.extraSilence + time.Duration(len(r.body)/slowestUpload)*time.Second
 	stall := time.AfterFunc(silence, func() { cancel(errStalled) })
 	defer stall.Stop()
@@ -173,7 +182,7 @@ func (c *Client) try(ctx context.Context, r request, h *headway, read func(*http
 		received += int64(n)
 		h.reach(received)
 		c.received.Add(int64(n))
-		stall.Reset(stallLimit)
+		stall.Reset(answering)
 	}
 	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{Got1xxResponse: func(int, textproto.MIMEHeader) error {
 		stall.Reset(silence) // An interim answer says that the hub is at work.
@@ -182,7 +191,7 @@ func (c *Client) try(ctx context.Context, r request, h *headway, read func(*http
 	if read == nil {
 		read = func(*http.Response) error { return nil }
 	}
-	err := req.Send(ctx, c.HTTP, func(resp *http.Response) error {
+	err := req.Send(ctx, connections, func(resp *http.Response) error {
 		if warning := hubapi.BehindIn(resp.Header).Warning; warning != "" && c.Warn != nil && c.lastWarning.Swap(warning) != warning {
 			c.Warn("Warning: " + warning)
 		}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"net/http"
 	"net/url"
 	"os"
 	"os/user"
@@ -25,7 +26,8 @@ func FromEnvironment(repoType, repo string) (hub *Client, cacheDir string, _ err
 		return nil, "", fmt.Errorf("SSL_CERT_FILE: %w", err)
 	}
 	cacheDir = pathFrom(filepath.Join(Home(), "hub"), "HF_HUB_CACHE", "HUGGINGFACE_HUB_CACHE")
-	return &Client{Endpoint: endpoint, Type: repoType, Repo: repo, HTTP: connections, Token: UsersToken()}, cacheDir, nil
+	return &Client{Endpoint: endpoint, Type: repoType, Repo: repo, HTTP: connections, Token: UsersToken(),
+		detours: newDetours(connections.Transport.(*http.Transport))}, cacheDir, nil
 }
 
 // Home returns the folder in which the stock client keeps its login and its caches.

@@ -161,7 +161,7 @@ func (c *Client) Plans(ctx context.Context, ask pullpatch.Ask, sizes []int64, st
 	}
 	var wire []byte
 	path := c.PullPath(fmt.Sprint("/plans?", pullpatch.StepsParameter, "=", steps, c.passes.query(sums...)))
-	if err := c.send(ctx, Brief, jsonRequest(http.MethodPost, path, ask), readUpTo(maxAnswer, &wire)); err != nil {
+	if err := c.send(Urgently(ctx), Brief, jsonRequest(http.MethodPost, path, ask), readUpTo(maxAnswer, &wire)); err != nil {
 		return pullpatch.Answer{}, err
 	}
 	answer, err := pullpatch.ParseAnswer(wire, sizes)
@@ -180,7 +180,7 @@ func (c *Client) Pieces(ctx context.Context, list pullpatch.List) (wire []byte, 
 	if len(list) > 1 {
 		r = jsonRequest(http.MethodPost, c.PullPath("/patch/list?"+passes), names)
 	}
-	err := c.send(ctx, Brief, r, func(resp *http.Response) error {
+	err := c.send(Urgently(ctx), Brief, r, func(resp *http.Response) error {
 		most := int64(list.MaxWireLen())
 		body := bytes.NewBuffer(make([]byte, 0, min(max(resp.ContentLength, 0), most)+bytes.MinRead))
 		_, err := body.ReadFrom(io.LimitReader(resp.Body, most))

@@ -27,7 +27,7 @@ func (c *Client) Warm(ctx context.Context, n int) {
 			arrive := sync.OnceFunc(answered.Done)
 			defer arrive()
 			req := hubapi.Request{Method: http.MethodGet, URL: c.Endpoint + "/healthz", UserAgent: hubapi.OwnAgent}
-			_ = req.Send(ctx, c.HTTP, func(resp *http.Response) error {
+			_ = req.Send(ctx, c.toHub(), func(resp *http.Response) error {
 				// A connection is taken until its answer has been read, so no two requests share one.
 				arrive()
 				answered.Wait()

@@ -12,10 +12,13 @@ import (
 	"net/http"
 	"strconv"
 
+	"github.com/cespare/xxhash/v2"
+
 	"granary/internal/catalog"
 	"granary/internal/catalog/accounts"
 	"granary/internal/catalog/files"
 	"granary/internal/catalog/repos"
+	"granary/internal/client/hubapi"
 	"granary/internal/gateway/answers"
 	"granary/internal/gateway/api"
 	"granary/internal/gateway/cache"
@@ -75,6 +78,7 @@ func (s *Server) route(serve func(*call) error) api.Handler { return s.routeFor(
 
 func (s *Server) routeFor(need accounts.Access, serve func(*call) error) api.Handler {
 	return func(w http.ResponseWriter, r *http.Request) error {
+		w.Header().Set(hubapi.AnsweredByHeader, strconv.FormatUint(xxhash.Sum64String(s.auth.Cluster.Self().Name)>>32, 36))
 		r, caller, err := s.auth.Authenticate(r)
 		if err != nil {
 			return err
