@@ -29,7 +29,7 @@ var permits = []permit{
 
 	{Stager, Control, slices.Concat(membership, []string{"/v1/keeper/poll", "/v1/keeper/done", "/v2/keeper/top-up"})},
 	{Stager, Stager, []string{"/v1/node/process", "GET /v1/pieces/", "PUT /v1/pieces/", "GET /v1/kept/", "PUT /v1/kept/", "/v1/kept-advice", "/v1/kept-pages"}},
-	{Stager, Stager, []string{"PUT /v8/feed/"}},
+	{Stager, Stager, []string{"PUT /v8/feed/", "/v8/feed-outlines"}},
 	{Stager, Host, []string{"/v1/health", "GET /v1/pieces/", "PUT /v1/pieces/"}},
 	{Stager, Stager, []string{"/v8/hold"}},
 }

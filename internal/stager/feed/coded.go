@@ -8,12 +8,13 @@ import (
 	"context"
 	"encoding/binary"
 	"io"
+	"time"
 )
 
 // Remember keeps some bytes, if there is room. seen is the latest command that the caller has heard of.
 func (s *Store) Remember(k Key, coded []byte, seen uint64) {
 	sum := binary.LittleEndian.AppendUint32(nil, k.checksum(coded))
-	_ = s.put(k, int64(len(sum)+len(coded)), io.MultiReader(bytes.NewReader(sum), bytes.NewReader(coded)), func() uint64 { return seen })
+	_ = s.put(k, int64(len(sum)+len(coded)), time.Now(), io.MultiReader(bytes.NewReader(sum), bytes.NewReader(coded)), func() uint64 { return seen })
 }
 
 // Recall returns what Remember has kept, or nil if that is gone or damaged.

@@ -28,6 +28,7 @@ import (
 
 type stager struct {
 	*Store
+	cluster  *remote.Client
 	isFrozen atomic.Bool
 	calls    atomic.Int64
 }
@@ -60,7 +61,8 @@ func (r *rig) add(stagers int) {
 				mux.ServeHTTP(w, req)
 			}
 		}))
-		must.Do(r.control.Client(r, name).Join(r.Context(), storage.Node{Name: name, Role: storage.Stager, URL: peer.URL}))
+		s.cluster = r.control.Client(r, name)
+		must.Do(s.cluster.Join(r.Context(), storage.Node{Name: name, Role: storage.Stager, URL: peer.URL}))
 		r.stagers[name] = s
 	}
 	must.Do(r.cluster.Refresh(r.Context()))
@@ -231,7 +233,7 @@ func TestRecordsOutlastARestartAndGiveWayToStaging(t *testing.T) {
 	const capacity, recordLen = 16 << 20, 1<<20 - 1
 	dir := t.TempDir()
 	put := func(s *Store, id byte, n int64) error {
-		return s.put(Key{Repo: 1, Bundle: xet.Hash{id}}, n, bytes.NewReader(make([]byte, n)), func() uint64 { return 7 })
+		return s.put(Key{Repo: 1, Bundle: xet.Hash{id}}, n, time.Now(), bytes.NewReader(make([]byte, n)), func() uint64 { return 7 })
 	}
 	expect := func(s *Store, ids ...byte) {
 		t.Helper()
@@ -262,4 +264,22 @@ func TestRecordsOutlastARestartAndGiveWayToStaging(t *testing.T) {
 	const staged = 10 << 20
 	must.Get(pieces.Put(piece.Put{Name: piece.CopyName(1, 1), Len: staged}, io.LimitReader(rand.NewChaCha8([32]byte{}), staged)))
 	expect(s, 5)
+}
+
+func TestALostCopyIsRestoredOnceWithItsAge(t *testing.T) {
+	r := newRig(t, catalog.Latest, 4)
+	k, b := made(1, 3, 1000)
+	r.write(k, b)
+	names := r.holders(k)
+	must.Do(r.stagers[names[0]].Drop())
+	left := r.stagers[names[1]]
+	left.whole[k].written = time.Now().Add(-time.Minute)
+	for range 2 {
+		must.Do(left.cluster.Refresh(t.Context()))
+		left.restore(t.Context(), left.cluster)
+	}
+	must.Do(left.Drop())
+	if names = r.holders(k); len(names) != 1 || !r.gives(r.find(k)[0], b) || time.Since(r.stagers[names[0]].whole[k].written) < time.Minute {
+		t.Errorf("%v have the record, or it is wrong or too young", names)
+	}
 }

@@ -48,7 +48,13 @@ func (s sought) patience() time.Duration {
 // Find looks for records in one round of calls, with one call to each stager. It calls settle once for each key, as soon as it has
 // the outline, and otherwise with nil.
 func (r *Reader) Find(keys []Key, settle func(i int, o *Outline)) {
-	stagers, batches, open := stagersOf(r.cluster), map[catalog.NodeID]*batch{}, map[int]*sought{}
+	absent := r.findAmong(stagersOf(r.cluster), keys, settle)
+	recordsSought.WithLabelValues("found").Add(float64(len(keys) - absent))
+	recordsSought.WithLabelValues("absent").Add(float64(absent))
+}
+
+func (r *Reader) findAmong(stagers []remote.Member, keys []Key, settle func(i int, o *Outline)) (absent int) {
+	batches, open := map[catalog.NodeID]*batch{}, map[int]*sought{}
 	for i, k := range keys {
 		open[i] = &sought{}
 		for _, m := range k.candidatesIn(stagers) {
@@ -79,11 +85,10 @@ func (r *Reader) Find(keys []Key, settle func(i int, o *Outline)) {
 			left = 0
 		}
 	}
-	recordsSought.WithLabelValues("found").Add(float64(len(keys) - len(open)))
-	recordsSought.WithLabelValues("absent").Add(float64(len(open)))
 	for i := range open {
 		settle(i, nil)
 	}
+	return len(open)
 }
 
 // ask goes on after Find has returned, since a call that is cancelled loses its connection.

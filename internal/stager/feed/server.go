@@ -60,7 +60,8 @@ func (s *Store) servePut(w http.ResponseWriter, r *http.Request, k Key, _, n int
 	if err := http.NewResponseController(w).SetReadDeadline(time.Now().Add(putWithin)); err != nil {
 		return err
 	}
-	return s.put(k, n, r.Body, func() (seen uint64) {
+	age, _ := time.ParseDuration(r.URL.Query().Get("age")) // a failure leaves zero
+	return s.put(k, n, time.Now().Add(-age), r.Body, func() (seen uint64) {
 		_ = binary.Read(r.Body, binary.LittleEndian, &seen) // a failure leaves zero
 		return seen
 	})

@@ -91,8 +91,8 @@ func (s *Store) forget(isUnwanted func(*entry) bool) error {
 }
 
 // put writes a record of n bytes, and then asks for the verdict, which is zero unless the record is to be kept. Without room, it returns piece.ErrFull.
-func (s *Store) put(k Key, n int64, record io.Reader, verdict func() (seen uint64)) error {
-	e := &entry{key: k, name: fmt.Sprintf("arriving-%x", rand.Uint64()), size: roomFor(n), written: time.Now(), settled: make(chan struct{})}
+func (s *Store) put(k Key, n int64, written time.Time, record io.Reader, verdict func() (seen uint64)) error {
+	e := &entry{key: k, name: fmt.Sprintf("arriving-%x", rand.Uint64()), size: roomFor(n), written: written, settled: make(chan struct{})}
 	var f *os.File
 	err := s.change(func() (err error) {
 		if e.size > s.store.LodgerRoom() {
@@ -110,6 +110,7 @@ func (s *Store) put(k Key, n int64, record io.Reader, verdict func() (seen uint6
 		s.store.LodgerHasGrown()
 		_, err = io.CopyN(f, record, n)
 		err = errors.Join(err, f.Close())
+		_ = os.Chtimes(f.Name(), time.Time{}, written) // This only keeps its age through a restart.
 	}
 	var seen uint64
 	if err == nil {

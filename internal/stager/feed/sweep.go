@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	"granary/internal/catalog"
@@ -25,9 +26,12 @@ const (
 	perQuery    = 512
 )
 
-// Run sweeps until ctx ends. It asks the leader nothing while there are no records.
+// Run sweeps and restores until ctx ends. It asks the leader nothing while there are no records.
 func (s *Store) Run(ctx context.Context, cluster *remote.Client) {
 	var cleanedUp time.Time
+	var changes restorer
+	var restoring sync.WaitGroup
+	defer restoring.Wait()
 	for ctx.Err() == nil {
 		began := time.Now()
 		s.GiveWay()
@@ -36,7 +40,12 @@ func (s *Store) Run(ctx context.Context, cluster *remote.Client) {
 				slog.Debug("cannot tell which records of the feed are still needed", "error", err)
 			}
 		}
-		clock.Sleep(ctx, max(clock.Rest(began, 100, time.Minute), sweepEvery))
+		rest := max(clock.Rest(began, 100, time.Minute), sweepEvery)
+		if changes.isDue(stagersOf(cluster)) {
+			changes.due = time.Time{}
+			restoring.Go(func() { s.restore(ctx, cluster) }) // A purge must not wait for it.
+		}
+		clock.Sleep(ctx, rest)
 	}
 }
 

@@ -38,7 +38,7 @@ func (w *Writer) Begin(k Key, b pushed.Bundle) (end func(isStored bool)) {
 	if w == nil {
 		return func(bool) {}
 	}
-	stagers := slices.DeleteFunc(k.candidatesIn(stagersOf(w.cluster)), func(m remote.Member) bool { return !m.Up || m.Avoided || m.Draining })
+	stagers := takers(k, stagersOf(w.cluster))
 	s := &sending{rpc: w.cluster.RPC, key: k, judged: make(chan struct{})}
 	s.outline, s.pages = encode(k, b)
 	if s.outline == nil || len(stagers) == 0 {
@@ -78,19 +78,26 @@ func (w *Writer) Begin(k Key, b pushed.Bundle) (end func(isStored bool)) {
 	}
 }
 
+// takers lists the stagers that a record may be sent to, the best first.
+func takers(k Key, stagers []remote.Member) []remote.Member {
+	return slices.DeleteFunc(k.candidatesIn(stagers), func(m remote.Member) bool { return !m.Up || m.Avoided || m.Draining })
+}
+
 // sending is a record on its way.
 type sending struct {
 	rpc            *rpc.Client
 	key            Key
 	outline, pages []byte
 	seen           uint64 // the verdict
+	age            time.Duration
 	judged         chan struct{}
 }
 
 func (s *sending) sendTo(ctx context.Context, stager rpc.Peer) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	req, err := http.NewRequestWithContext(ctx, http.MethodPut, urlOf(stager, s.key, 0, len(s.outline)+len(s.pages)), rpc.NewPushBody(ctx, s.write))
+	url := urlOf(stager, s.key, 0, len(s.outline)+len(s.pages)) + "&age=" + s.age.String()
+	req, err := http.NewRequestWithContext(ctx, http.MethodPut, url, rpc.NewPushBody(ctx, s.write))
 	if err != nil {
 		return err
 	}
