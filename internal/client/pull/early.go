@@ -71,7 +71,8 @@ func (p *Puller) beginAttempt(news pullpatch.News, stock spare.Inventory) {
 	if p.Fetcher != nil {
 		next = p.Fetcher("")
 	}
-	f := &patching.Fetcher{Next: next, Shared: p.Fetcher != nil, Spools: &p.earlySpools, Ready: func() (int64, error) { return stock.Room, nil }}
+	f := &patching.Fetcher{Next: next, Shared: p.Fetcher != nil, Spools: &p.earlySpools, Density: &p.density,
+		Ready: func() (int64, error) { return stock.Room, nil }}
 	p.attempt = patching.BeginAttempt(f, p.Hub, news.Attempt, news.Signers, stock.Live, stock.Spares, stock.Dir)
 }
 

@@ -147,7 +147,7 @@ func (try *pullTry) fill(ctx context.Context, set *assemble.Set, plans *patching
 }
 
 func (try *pullTry) patch(ctx context.Context, into *assemble.Patching, plans *patching.Plans, room func() (int64, error)) error {
-	f := &patching.Fetcher{Plans: plans, Next: try.fetcher(), Shared: try.Fetcher != nil && !try.job.filledTheDisk, Spools: &try.spools,
+	f := &patching.Fetcher{Plans: plans, Next: try.fetcher(), Shared: try.Fetcher != nil && !try.job.filledTheDisk, Spools: &try.spools, Density: &try.density,
 		Ready: room, Fetched: try.job.nearlyDone, Say: try.Say}
 	received, err := f.Fetch(ctx, into)
 	try.peers.Add(received.Peers)

@@ -88,12 +88,12 @@ func (try *pullTry) lookUp(ctx context.Context, head progress.Head) {
 			}
 			return try.Hub.FilesWithSHA256(ctx, head.Commit)
 		}),
-		line: ahead(true, func() (string, error) { return try.line(ctx, head) }),
+		line: ahead(true, func() (string, error) { return try.line(hubcall.Urgently(ctx), head) }),
 		repoID: ahead(true, func() (string, error) {
 			if try.LocalDir == "" {
 				return "", nil
 			}
-			return try.Hub.RepoID(ctx, head.Commit)
+			return try.Hub.RepoID(hubcall.Urgently(ctx), head.Commit)
 		}),
 	}
 }
@@ -122,18 +122,24 @@ const earliestLook = 200 * time.Millisecond
 // lastLook is the lookup before a switch. It may begin while the last pieces are applied.
 type lastLook struct {
 	ask   func(context.Context) (progress.Head, error)
-	began time.Time
-	early func() (progress.Head, error)
+	begun []look // the oldest first
+}
+
+type look struct {
+	began  time.Time
+	answer func() (progress.Head, error)
 }
 
 func (l *lastLook) begin(ctx context.Context) {
-	l.began, l.early = time.Now(), ahead(true, func() (progress.Head, error) { return l.ask(ctx) })
+	l.begun = append(l.begun, look{time.Now(), ahead(true, func() (progress.Head, error) { return l.ask(ctx) })})
 }
 
 // answer asks anew, unless a lookup has just begun.
 func (l *lastLook) answer(ctx context.Context) (progress.Head, error) {
-	if time.Since(l.began) < earliestLook {
-		return l.early()
+	for _, early := range l.begun {
+		if time.Since(early.began) < earliestLook {
+			return early.answer()
+		}
 	}
 	return l.ask(ctx)
 }

@@ -59,6 +59,7 @@ type Puller struct {
 	spares                 spare.Stock
 	memory                 Memory // see KeepIn
 	spools, earlySpools    patching.Spools
+	density                patching.Density
 	attempt                *patching.Attempt // see patchEarly
 	warm                   struct {
 		connections int
@@ -203,7 +204,7 @@ func (p *Puller) switchLater(ctx context.Context, j job, fetched Result, ready *
 }
 
 func (p *Puller) head(ctx context.Context) (progress.Head, error) {
-	head, err := p.Hub.Head(ctx, p.Revision)
+	head, err := p.Hub.Head(hubcall.Urgently(ctx), p.Revision)
 	return head, p.unconfirmed(err)
 }
 

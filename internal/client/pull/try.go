@@ -74,6 +74,9 @@ func (p *Puller) tryOnce(ctx context.Context, j job, before int64, times *timeli
 	if err := try.begin(ctx, cancel); err != nil {
 		return out, nil, err
 	}
+	if p.attempt != nil && j.nearlyDone != nil { // The files may need nothing but the listing.
+		j.nearlyDone()
+	}
 	try.rev.Commit, try.rev.Prepared = try.head.Commit, try.head.Prepared
 	j.reporter.begin(try.head, &try.progress, before)
 	published, err := try.run(ctx)

@@ -50,6 +50,7 @@ func (s *Store) Expect(repo catalog.RepoID, notices []Notice) {
 	s.find(repo, bundles, 0, true, found)
 	go func() {
 		for i := range bundles {
+			found[uint32(i)].wasEarly.Store(true)
 			blocks, _ := placeEarly(context.Background(), notices[i], found[uint32(i)])
 			s.fetchAhead(byPage(blocks))
 		}

@@ -82,7 +82,10 @@ func (s *Store) Outline(ctx context.Context, repo catalog.RepoID, f files.Locate
 	if err != nil {
 		return err
 	}
-	s.fetchAhead(byPage(blocks))
+	s.fetchAhead(slices.DeleteFunc(byPage(blocks), func(onPage []placed) bool {
+		found, ok := s.searches.LookUp(onPage[0].record.Key)
+		return ok && found.wasEarly.Load() // Followers have it already.
+	}))
 	for _, b := range blocks {
 		if err := visit(b.request(), float64(b.CodedLen)/float64(b.Request.Len())); err != nil {
 			return err

@@ -5,6 +5,7 @@ package pushedblocks
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -44,9 +45,10 @@ type Store struct {
 
 // search is the search for one record.
 type search struct {
-	done   chan struct{}
-	record *feed.Outline // nil if there is none
-	ended  time.Time
+	done     chan struct{}
+	record   *feed.Outline // nil if there is none
+	ended    time.Time
+	wasEarly atomic.Bool // a follower has been told of it before the commit
 }
 
 // pageKey has the page's checksum, since a bundle may be pushed again with other blocks.
@@ -62,7 +64,7 @@ type page struct {
 
 // New returns a Store that caches up to size bytes.
 func New(cluster *remote.Client, reader *fileread.Reader, size int64) *Store {
-	forPages, forNotices := size/3*2, size/8
+	forPages, forNotices := size/5*3, size/16
 	return &Store{Notices: newNotices(cluster, forNotices), feed: feed.NewReader(cluster), reader: reader, ahead: semaphore.NewWeighted(forPages / 2), running: map[feed.Key]*search{},
 		pages: memory.NewCache(forPages, func(_ pageKey, p page) int64 { return p.size }),
 		searches: memory.NewCache(size-forPages-forNotices, func(_ feed.Key, s *search) int64 {

@@ -41,11 +41,11 @@ type earlyFile struct {
 	firstPart       int
 }
 
-// BeginAttempt fetches and applies pieces as they are added, until End. It needs f's Next, Shared, Spools and Ready. live must be
+// BeginAttempt fetches and applies pieces as they are added, until End. It needs f's Next, Shared, Spools, Density and Ready. live must be
 // the same on all the servers of a fleet, and spares has the spare of each, or nil. Pieces are saved for peers in dir.
 func BeginAttempt(f *Fetcher, hub Hub, name string, signers []ed25519.PublicKey, live []spare.Original, spares []*spare.File, dir string) *Attempt {
 	ctx, cancel := context.WithCancel(context.Background())
-	f.Plans, f.window = &Plans{hub: hub}, newWindow()
+	f.Plans, f.window = &Plans{hub: hub}, newWindow(f.Density)
 	a := &Attempt{Name: name, files: map[string]earlyFile{}, cancel: cancel, grown: make(chan struct{}, 1),
 		set: &set{Fetcher: f, bases: bases{}, signers: signers, spool: f.Spools.add(dir), ended: ctx.Done()}}
 	cores := semaphore.NewWeighted(int64(runtime.GOMAXPROCS(0)))

@@ -28,10 +28,11 @@ type Hub interface {
 
 // Fetcher fetches the pieces of some plans, once.
 type Fetcher struct {
-	Plans  *Plans
-	Next   parts.Fetcher
-	Shared bool // Next serves peers, so pieces are saved for them
-	Spools *Spools
+	Plans   *Plans
+	Next    parts.Fetcher
+	Shared  bool // Next serves peers, so pieces are saved for them
+	Spools  *Spools
+	Density *Density
 	// Ready is as in assemble.Patching.Run, and may be called again. It returns how many bytes of the disk the saved pieces may take.
 	Ready   func() (spare int64, _ error)
 	Fetched func() // if set, is called once all the pieces have come
@@ -44,7 +45,7 @@ type Fetcher struct {
 // Fetch fetches and applies the pieces that are needed. If the hub or the peers fail, it says so and leaves the rest undone. Its
 // errors are those of the disk and of Ready.
 func (f *Fetcher) Fetch(ctx context.Context, into *assemble.Patching) (total parts.Received, _ error) {
-	f.window = newWindow()
+	f.window = newWindow(f.Density)
 	var sets []*set
 	for _, b := range f.Plans.batches {
 		answer, err := b.answer()
@@ -53,6 +54,9 @@ func (f *Fetcher) Fetch(ctx context.Context, into *assemble.Patching) (total par
 			continue
 		}
 		sets = append(sets, f.newSets(b, answer, into)...)
+	}
+	for i, s := range sets {
+		s.earlier, s.fetched = sets[:i], make(chan struct{})
 	}
 	var mu sync.Mutex
 	ready := func() error {
@@ -63,6 +67,7 @@ func (f *Fetcher) Fetch(ctx context.Context, into *assemble.Patching) (total par
 		// A piece may wait for one of an earlier step, whose set is earlier in the list and so has begun.
 		err := parallel.For(ctx, len(sets), pullpatch.MostSteps, func(ctx context.Context, i int) error {
 			sets[i].ended = ctx.Done()
+			defer close(sets[i].fetched)
 			received, err := f.Next.Fetch(ctx, sets[i])
 			mu.Lock()
 			defer mu.Unlock()

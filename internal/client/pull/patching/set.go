@@ -15,10 +15,13 @@ import (
 	"granary/internal/format/pullpatch"
 )
 
-// mostInMemory bounds the bytes of the pieces that wait in memory for their turn.
+// mostInMemory bounds the bytes of the pieces that wait in memory for their turn. Beyond it, only the oldest step is fetched from the hub.
 const mostInMemory = 128 << 20
 
-var errNotHere = errors.New("this server does not have the patch")
+var (
+	errNotHere = errors.New("this server does not have the patch")
+	errHeldUp  = errors.New("the memory for patches is full")
+)
 
 // piece is the patch for one range of a file.
 type piece struct {
@@ -55,6 +58,8 @@ type set struct {
 	parts     []*part
 	spool     *spool
 	ended     <-chan struct{} // closed once the pull has given up on patches, or has them all
+	earlier   []*set          // those whose pieces may have to be applied first
+	fetched   chan struct{}   // closed once all the pieces have come, or never will
 }
 
 func (s *set) ID() [32]byte    { return s.id }
@@ -99,11 +104,37 @@ func (s *set) Put(i int, wire []byte) error { return s.take(s.parts[i], bytes.Cl
 
 func (s *set) FromHub(ctx context.Context, i int) (int64, error) {
 	p := s.parts[i]
-	wire, err := s.window.fetch(ctx, p.list.Len(), func() ([]byte, error) { return s.Plans.hub.Pieces(ctx, p.list) })
-	if err != nil {
-		return 0, err
+	for {
+		var awaited *set
+		wire, err := s.window.fetch(ctx, p.list.Len(), func() ([]byte, error) {
+			if awaited = s.heldUpBy(); awaited != nil {
+				return nil, errHeldUp // An earlier step needs the window meanwhile.
+			}
+			return s.Plans.hub.Pieces(ctx, p.list)
+		})
+		if err == nil {
+			return int64(len(wire)), s.take(p, wire)
+		} else if awaited == nil {
+			return 0, err
+		}
+		select {
+		case <-awaited.fetched:
+		case <-ctx.Done():
+			return 0, context.Cause(ctx)
+		}
 	}
-	return int64(len(wire)), s.take(p, wire)
+}
+
+// heldUpBy returns an earlier set that is still being fetched, if the memory is full. This set's pieces could only wait for its.
+func (s *set) heldUpBy() *set {
+	for i := 0; i < len(s.earlier) && s.inMemory.Load() > mostInMemory; i++ {
+		select {
+		case <-s.earlier[i].fetched:
+		default:
+			return s.earlier[i]
+		}
+	}
+	return nil
 }
 
 // take is Put, and may keep wire.

@@ -1,10 +1,14 @@
 package patching
 
 import (
+	"context"
 	"errors"
 	"io"
 	"os"
 	"testing"
+	"testing/synctest"
+
+	"granary/internal/format/pullpatch"
 )
 
 func withSpare(n int64) *Fetcher { return &Fetcher{Ready: func() (int64, error) { return n, nil }} }
@@ -39,4 +43,35 @@ func TestPatchesAreFreedOnceTheyAreNotServedOrTheirRoomIsNeeded(t *testing.T) {
 	if !all.GiveUp() || !isFreed(live) || all.GiveUp() {
 		t.Error("the rest should be given up, once")
 	}
+}
+
+type countingHub struct {
+	Hub
+	asked chan string
+}
+
+func (h countingHub) Pieces(_ context.Context, list pullpatch.List) ([]byte, error) {
+	h.asked <- list[0].File
+	return nil, errNotHere
+}
+
+func TestWithItsMemoryFullAChainFetchesOnlyItsOldestStep(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		hub := countingHub{asked: make(chan string, 2)}
+		f := &Fetcher{Plans: &Plans{hub: hub}, window: newWindow(new(Density))}
+		f.inMemory.Store(mostInMemory + 1)
+		step := func(name string, earlier ...*set) *set {
+			s := &set{Fetcher: f, earlier: earlier, fetched: make(chan struct{}), parts: []*part{{list: pullpatch.List{{File: name}}}}}
+			go s.FromHub(t.Context(), 0) //nolint:errcheck // the hub fails
+			return s
+		}
+		oldest := step("oldest")
+		step("later", oldest)
+		synctest.Wait()
+		if len(hub.asked) != 1 || <-hub.asked != "oldest" {
+			t.Fatal("the later step has not waited, or the oldest has")
+		}
+		close(oldest.fetched)
+		<-hub.asked
+	})
 }
