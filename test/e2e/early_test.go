@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net/http"
 	"os"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -20,17 +21,20 @@ import (
 	"granary/test/cluster"
 )
 
-// earlyServer is a follower on tmpfs, whose requests are counted.
+// earlyServer is a follower whose requests are counted.
 type earlyServer struct {
 	*followingServer
 	dir                    string
 	watches, early, pieces *atomic.Int64 // the last are those of commits
 }
 
-func newEarlyServer(t *testing.T, c *cluster.Cluster, gateway int, flags ...string) earlyServer {
+// newEarlyServer gives it a tmpfs of that size, unless that is zero.
+func newEarlyServer(t *testing.T, c *cluster.Cluster, gateway int, tmpfs int64, flags ...string) earlyServer {
 	s := earlyServer{dir: t.TempDir(), watches: new(atomic.Int64), early: new(atomic.Int64), pieces: new(atomic.Int64)}
-	must(t, syscall.Mount("tmpfs", s.dir, "tmpfs", 0, "size=400m"))
-	t.Cleanup(func() { must(t, syscall.Unmount(s.dir, syscall.MNT_DETACH)) })
+	if tmpfs > 0 {
+		must(t, syscall.Mount("tmpfs", s.dir, "tmpfs", 0, fmt.Sprint("size=", tmpfs)))
+		t.Cleanup(func() { must(t, syscall.Unmount(s.dir, syscall.MNT_DETACH)) })
+	}
 	p := newPuller(t, c, cluster.Current)
 	p.Endpoint = c.Gateways()[gateway]
 	s.followingServer = p.through(func(w http.ResponseWriter, r *http.Request, hub http.Handler) {
@@ -56,10 +60,10 @@ func (s earlyServer) awaitWatch() {
 }
 
 // abandon pushes the files as one part of a step whose other part never comes, and kills the push once done is true.
-func (p pusher) abandon(files contents, base string, s earlyServer, done func() bool) {
+func (p pusher) abandon(files contents, base string, done func() bool) {
 	cmd := p.command(repo, files.inFolder(p.t), "--early", "--part=0/2", "--step", fmt.Sprint(time.Now().UnixNano()), "--base", base)
 	must(p.t, cmd.Start())
-	s.await("the early pieces", done)
+	eventually(p.t, "the early pieces have come", done)
 	must(p.t, cmd.Process.Kill())
 	_ = cmd.Wait() // It was killed.
 }
@@ -74,49 +78,51 @@ func TestAFollowerPatchesEarlyAndPublishesOnlyWhatIsCommitted(t *testing.T) {
 	live := contentsOf(t, cp)
 	base := live.inFolder(t)
 	trainer.push(anyAmount, repo, base)
-	server := newEarlyServer(t, c, 1, "--no-peers")
-	server.next(live)
-	commit := func(flags ...string) (early, later int64) {
+	// The first has a spare and the second a blank, if it is on a disk. The third has no room for one, and can only hold pieces.
+	servers := []earlyServer{newEarlyServer(t, c, 1, 400*mib, "--no-peers"), newEarlyServer(t, c, 0, 0, "--no-peers"), newEarlyServer(t, c, 1, 143*mib, "--no-peers")}
+	for _, s := range servers {
+		s.next(live)
+		s.awaitWatch()
+	}
+	allHave := func(pieces int64) bool {
+		return !slices.ContainsFunc(servers, func(s earlyServer) bool { return s.early.Load() < pieces })
+	}
+	commit := func(what string, flags ...string) {
 		t.Helper()
 		cp = cp.Next(checkpoint.Step)
 		live = contentsOf(t, cp)
-		old := base
+		old, isEarly := base, len(flags) > 0
 		base = live.inFolder(t)
 		trainer.push(live.size()/10, append([]string{repo, base, "--base", old}, flags...)...)
 		must(t, os.RemoveAll(old))
-		got := server.next(live).Bytes
-		if got.Hub > live.size()/20 {
-			t.Errorf("the step took %+v", got)
+		for i, s := range servers {
+			if got := s.next(live).Bytes; got.Hub > live.size()/20 || isEarly != (got.Early > 0) || isEarly != (s.pieces.Load() == 0) {
+				t.Errorf("%s, server %d took %+v, and %d pieces after the commit", what, i, got, s.pieces.Load())
+			}
+			s.awaitWatch()
 		}
-		defer server.awaitWatch()
-		return got.Early, server.pieces.Load()
 	}
 	abandon := func() {
 		t.Helper()
-		trainer.abandon(contentsOf(t, cp.Next(checkpoint.SmallStep)), base, server, func() bool { return server.early.Load() >= bundles })
-		live.areIn(t, server.dir)
+		trainer.abandon(contentsOf(t, cp.Next(checkpoint.SmallStep)), base, func() bool { return allHave(bundles) })
+		for _, s := range servers {
+			live.areIn(t, s.dir)
+		}
 	}
 
-	server.awaitWatch()
-	if early, later := commit(); early != 0 || later == 0 {
-		t.Errorf("without --early, %d bytes came early and %d pieces later", early, later)
-	}
+	commit("without --early")
 	abandon()
-	if early, later := commit(); early != 0 || later == 0 {
-		t.Errorf("%d bytes of an abandoned attempt were used, and %d pieces came later", early, later)
-	}
+	commit("after an abandoned attempt")
 
-	// The next attempt replaces an abandoned one. Its commit waits until the server has every piece.
+	// The next attempt replaces an abandoned one. Its commit waits until the servers have every piece.
 	abandon()
 	trainer = trainer.through(func(w http.ResponseWriter, r *http.Request, hub http.Handler) {
-		for strings.Contains(r.URL.Path, "/part/") && server.early.Load() < 2*bundles && r.Context().Err() == nil {
+		for strings.Contains(r.URL.Path, "/part/") && !allHave(2*bundles) && r.Context().Err() == nil {
 			time.Sleep(10 * time.Millisecond)
 		}
 		hub.ServeHTTP(w, r)
 	})
-	if early, later := commit("--early"); early == 0 || later != 0 {
-		t.Errorf("with --early, %d bytes came early and %d pieces later", early, later)
-	}
+	commit("with --early", "--early")
 }
 
 func TestEarlyPiecesPassBetweenPeers(t *testing.T) {
@@ -130,7 +136,7 @@ func TestEarlyPiecesPassBetweenPeers(t *testing.T) {
 	trainer.push(anyAmount, repo, first.inFolder(t))
 	var servers []earlyServer
 	for i := range 3 {
-		servers = append(servers, newEarlyServer(t, c, i%2, "--site=east"))
+		servers = append(servers, newEarlyServer(t, c, i%2, 100*mib, "--site=east"))
 	}
 	for _, s := range servers {
 		s.next(first)

@@ -54,5 +54,5 @@ func (c *Client) Open(ctx context.Context, p *Preview) (none Previewed) {
 		return Previewed{Files: files}
 	}
 	c.passes.keep(answer.Passes)
-	return Previewed{files, pullpatch.Unasked{Answer: answer, Index: index}}
+	return Previewed{files, pullpatch.Unasked{Answer: answer, Index: index, Early: sent.Early}}
 }

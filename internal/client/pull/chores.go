@@ -31,6 +31,9 @@ func (f *follower) startChores(ctx context.Context) {
 	}
 	reload, held := f.reload, []*checkedRevision{f.live, f.prepared}
 	f.spares.RoomIn = linux.RoomInMemory
+	if f.memory == nil {
+		f.spares.RoomOnDisk = linux.RoomOnDisk
+	}
 	f.endAttempt()
 	mayPatchEarly := f.live != nil && !f.live.head.Tag
 	f.endChores = inBackground(ctx, func(ctx context.Context) {
@@ -41,10 +44,12 @@ func (f *follower) startChores(ctx context.Context) {
 		for pause := choresAfter; clock.Sleep(ctx, pause) == nil; pause = checkEvery {
 			f.clearRetired(ctx)
 			f.spools.CloseIdle()
-			if !reload.isRunning() { // It may need the memory.
-				f.spares.Tend(ctx)
+			if reload.isRunning() && f.memory == nil { // It may need the memory.
+				continue
 			}
-			if stock, hasAny := f.spares.Inventory(); hasAny && mayPatchEarly {
+			f.spares.Tend(ctx)
+			if mayPatchEarly {
+				stock := f.spares.Inventory()
 				mayPatchEarly = false
 				beside.Go(func() { f.patchEarly(ctx, stock) })
 			}
@@ -145,7 +150,7 @@ func (try *pullTry) takeSpares(files []*assemble.File) {
 	for i, given := range try.spares.Give(drafts) {
 		takers[i].Spare = given
 	}
-	try.attempt.KeepTo(takers)
+	try.attempt.KeepTo(files)
 }
 
 // orderSpares says that the targets are live, and should have spares.

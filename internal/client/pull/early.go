@@ -1,6 +1,6 @@
 package pull
 
-// This file lets a follower take a step while it is still being pushed, if the pusher allows that. Only the spares are touched.
+// This file lets a follower take a step while it is still being pushed, if the pusher allows that. No live file is touched.
 // journal/overlap.md has the design.
 
 import (
@@ -11,6 +11,7 @@ import (
 
 	"granary/internal/client/hubapi"
 	"granary/internal/client/pull/assemble"
+	"granary/internal/client/pull/folder"
 	"granary/internal/client/pull/parts"
 	"granary/internal/client/pull/patching"
 	"granary/internal/client/pull/spare"
@@ -19,9 +20,16 @@ import (
 	"granary/internal/format/pullpatch"
 )
 
-// patchEarly applies the early pieces of the latest attempt at the branch to these spares, until ctx ends. It leaves that attempt
-// in p.attempt, for the next pull.
+// patchEarly applies the early pieces of the latest attempt at the branch to the spares, and holds those of other files. It ends
+// with ctx or once the training seems to be over, and leaves the attempt in p.attempt for the next pull.
 func (p *Puller) patchEarly(ctx context.Context, stock spare.Inventory) {
+	if len(stock.Live) == 0 {
+		return
+	} else if p.memory != nil {
+		p.locateInMemory(&stock)
+	}
+	ctx, cancel := context.WithTimeout(ctx, spare.Life)
+	defer cancel()
 	var bases []string
 	var watch pullpatch.Watch
 	for _, o := range stock.Live {
@@ -64,6 +72,17 @@ func (p *Puller) patchEarly(ctx context.Context, stock spare.Inventory) {
 	}
 }
 
+// locateInMemory corrects the inventory of a follower that has no folder. It lets pieces take as much room as in a pull.
+func (p *Puller) locateInMemory(stock *spare.Inventory) {
+	held := p.memory.Bases(folder.Revision{})
+	stock.Room, p.earlySpools.InMemory = 0, true
+	for i, o := range stock.Live {
+		if at := slices.IndexFunc(held, func(b folder.Base) bool { return b.ETag == o.SHA256 }); at >= 0 {
+			stock.Live[i].Path, stock.Room = held[at].Path, stock.Room+o.Size/16
+		}
+	}
+}
+
 func (p *Puller) beginAttempt(news pullpatch.News, stock spare.Inventory) {
 	p.endAttempt()
 	p.earlySpools.GiveUp()
@@ -71,7 +90,7 @@ func (p *Puller) beginAttempt(news pullpatch.News, stock spare.Inventory) {
 	if p.Fetcher != nil {
 		next = p.Fetcher("")
 	}
-	f := &patching.Fetcher{Next: next, Shared: p.Fetcher != nil, Spools: &p.earlySpools, Density: &p.density,
+	f := &patching.Fetcher{Next: next, Shared: true, Spools: &p.earlySpools, Density: &p.density,
 		Ready: func() (int64, error) { return stock.Room, nil }}
 	p.attempt = patching.BeginAttempt(f, p.Hub, news.Attempt, news.Signers, stock.Live, stock.Spares, stock.Dir)
 }
@@ -86,9 +105,13 @@ func (p *Puller) endAttempt() {
 func (try *pullTry) patchAfterEarly(ctx context.Context, files []*assemble.File, plans *patching.Plans, room func() (int64, error)) error {
 	err := try.patch(ctx, assemble.NewPatching(&try.progress.Done), plans, room)
 	try.attempt.End()
-	inVain := slices.DeleteFunc(slices.Clone(files), func(f *assemble.File) bool { return !f.Disown(&try.progress.Done) })
-	if err != nil || len(inVain) == 0 {
+	inVain := slices.DeleteFunc(slices.Clone(files), func(f *assemble.File) bool {
+		return !f.Disown(&try.progress.Done) || f.Reused != nil // That has lost its base, and is mended by parts.
+	})
+	if try.hasAdopted && len(inVain) == 0 {
 		try.early = try.attempt.Received()
+	}
+	if err != nil || len(inVain) == 0 {
 		return err
 	}
 	return try.patch(ctx, assemble.NewPatching(&try.progress.Done, inVain...), plans, room)

@@ -72,7 +72,7 @@ func (try *pullTry) askForPlans(ctx context.Context, files []*assemble.File, una
 // their recipes.
 func (try *pullTry) makeAsPushed(ctx context.Context, files, patched []*assemble.File, plans *patching.Plans, room func() (int64, error)) error {
 	both, ctx := errgroup.WithContext(ctx)
-	try.attempt.Offer(plans)
+	try.hasAdopted = try.attempt.Offer(plans, try.lookups.preview().Plans.Early)
 	both.Go(func() error { return try.patchAfterEarly(ctx, patched, plans, room) })
 	both.Go(func() error {
 		if _, err := room(); err != nil {

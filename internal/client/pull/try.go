@@ -38,6 +38,7 @@ type pullTry struct {
 	times      *timeline
 	parts      *servedParts
 	wasPatched bool  // by the trainer's own patches
+	hasAdopted bool  // some files count on early pieces
 	early      int64 // as in Bytes
 	progress   Progress
 	peers      atomic.Int64

@@ -69,6 +69,9 @@ type News struct {
 	Pieces  []byte              `cbor:"3,keyasint"` // from AppendEarly
 }
 
+// Confirmed has, for some attempts, the ShortName of each base whose early pieces have all become part of a commit.
+type Confirmed map[string][]string
+
 // AppendEarly appends an early piece, whose base has this index in the watch. Its request compares each byte with the same byte
 // of that base, or with none.
 func AppendEarly(wire []byte, base int, r patch.Request) []byte {

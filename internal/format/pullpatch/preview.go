@@ -34,12 +34,15 @@ type Preview struct {
 	Files []string `cbor:"6,keyasint,omitempty"`
 	// Plans is an Answer about them. It has only the plans by which they were pushed, whose bases the follower may not hold.
 	Plans []byte `cbor:"7,keyasint,omitempty"`
+	// Early says which early pieces are those of these files.
+	Early Confirmed `cbor:"8,keyasint,omitempty"`
 }
 
 // Unasked is the plans of a Preview.
 type Unasked struct {
 	Answer
 	Index map[string]int // into Plans, by SHA-256
+	Early Confirmed
 }
 
 // About returns the answer about some files, if each has a plan that needs only held files.

@@ -20,6 +20,7 @@ import (
 	"granary/internal/format/patch"
 	"granary/internal/format/pullpatch"
 	"granary/internal/format/recipe"
+	"granary/internal/format/xet"
 	"granary/internal/gateway/api"
 	"granary/internal/gateway/memory"
 	"granary/internal/must"
@@ -126,6 +127,10 @@ func (c *call) addPlans(p *pullpatch.Preview, wish pullpatch.Wish, how planning,
 			return plan, err
 		})
 	})
-	p.Plans = slices.Concat(plans...)
+	var bundles []xet.Hash
+	for _, f := range found[:len(p.Files)] {
+		bundles = append(bundles, f.Bundles...)
+	}
+	p.Plans, p.Early = slices.Concat(plans...), c.patches.pushed.Notices.Confirm(c.repo.ID, bundles)
 	return err
 }

@@ -20,6 +20,7 @@ import (
 	"granary/internal/format/pullpatch"
 	"granary/internal/format/pushed"
 	"granary/internal/format/refname"
+	"granary/internal/format/xet"
 	"granary/internal/rpc"
 	"granary/internal/stager/feed"
 )
@@ -219,6 +220,28 @@ func (all *Notices) Latest(repo catalog.RepoID, branch string) (_ []Notice, chan
 		}
 	}
 	return nil, *next
+}
+
+// Confirm says which of a repository's attempts have sent nothing for a base but some of these bundles.
+func (all *Notices) Confirm(repo catalog.RepoID, bundles []xet.Hash) pullpatch.Confirmed {
+	isCommitted, confirmed := map[xet.Hash]bool{}, pullpatch.Confirmed{}
+	for _, hash := range bundles {
+		isCommitted[hash] = true
+	}
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	for _, a := range all.attempts[repo] {
+		hasOthers := map[string]bool{}
+		for s, i := range a.bySlot {
+			hasOthers[s.base] = hasOthers[s.base] || !isCommitted[a.notices[i].Record.Bundle]
+		}
+		for base, has := range hasOthers {
+			if !has {
+				confirmed[a.name] = append(confirmed[a.name], pullpatch.ShortName(base))
+			}
+		}
+	}
+	return confirmed
 }
 
 // Find returns the notice of a piece. Another gateway may have told the caller of it, so it waits a moment.

@@ -4,6 +4,8 @@ package assemble
 //
 // Its stretches are hashed like any others. A File that adopts them needs only the rest of its patch, and is checked by its
 // SHA-256 as always. So the pieces of a push that was never committed cost time, and cannot give a wrong file.
+//
+// Without a spare the stretches are only held, and the Patching that adopts them applies them.
 
 import (
 	"cmp"
@@ -17,9 +19,10 @@ import (
 	"granary/internal/client/pull/spare"
 )
 
-// Early is the stretches that one attempt has for one spare. It is safe for concurrent use.
+// Early is the stretches that one attempt has for one file. It is safe for concurrent use.
 type Early struct {
-	Spare   *spare.File
+	Spare   *spare.File // may be nil
+	Size    int64
 	cores   *semaphore.Weighted
 	ctx     context.Context
 	cancel  func()
@@ -30,18 +33,18 @@ type Early struct {
 }
 
 // NewEarly returns an Early that takes one of the cores for each stretch that it is applying. It must be stopped.
-func NewEarly(s *spare.File, cores *semaphore.Weighted) *Early {
-	e := &Early{Spare: s, cores: cores}
+func NewEarly(s *spare.File, size int64, cores *semaphore.Weighted) *Early {
+	e := &Early{Spare: s, Size: size, cores: cores}
 	e.ctx, e.cancel = context.WithCancel(context.Background())
 	return e
 }
 
 // Expect returns a Stretch for a range, which must then be applied or given up. It returns nil if the range lies outside the
-// spare, or overlaps another.
+// file or overlaps another, or if the spare has gone.
 func (e *Early) Expect(r Range) *Stretch {
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	if r.To > e.Spare.Size || len(overlapping(e.stretches, r)) > 0 {
+	if r.To > e.Size || len(overlapping(e.stretches, r)) > 0 || e.Spare != nil && !e.Spare.Claim(r.From, r.To) {
 		return nil
 	}
 	s := &Stretch{Range: r, early: e, isFinal: true, applied: make(chan struct{})}
@@ -58,7 +61,30 @@ func (s *Stretch) GiveUp() {
 	s.lose()
 }
 
+// IsHeld reports whether the stretch is early, and has no spare to be applied to.
+func (s *Stretch) IsHeld() bool { return s.early != nil && s.early.Spare == nil }
+
+// takeOver returns the stretch that stands for an adopted one in a file.
+func (f *patchedFile) takeOver(s *Stretch) *Stretch {
+	if !s.IsHeld() {
+		return s
+	}
+	own := &Stretch{Range: s.Range, file: f, isFinal: true, applied: make(chan struct{}), lost: s.lost}
+	f.patching.onStart = append(f.patching.onStart, func() error {
+		if f.patching.await(s) == nil {
+			own.Apply(s.held)
+		}
+		return nil
+	})
+	return own
+}
+
 func (e *Early) apply(s *Stretch, next Blocks) {
+	if s.IsHeld() {
+		s.held = next
+		close(s.applied)
+		return
+	}
 	defer s.lose() // Whoever waits for it then looks whether it has been applied.
 	if e.cores.Acquire(e.ctx, 1) != nil {
 		return

@@ -12,17 +12,16 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
-	"granary/internal/client/pull/spare"
 	"granary/internal/must"
 	"granary/internal/sha256lanes"
 )
 
-// Some stretches come early, and the others after the commit. The early ones are right, or are of another version, or lie in
+// Some stretches come early, and the others after the commit. The early ones are right, and perhaps only held, or are of another version, or lie in
 // a spare that has not become the draft. A file that is checked must be right, and a second Patching must always give it.
 func TestEarlyStretchesNeverGiveAWrongFile(t *testing.T) {
-	const right, otherVersion, otherSpare = 0, 1, 2
+	const right, held, otherVersion, otherSpare = 0, 1, 2, 3
 	for seed := range uint64(12) {
-		rng, kind, want := rand.New(rand.NewPCG(seed, 2)), seed%3, make([]byte, 8<<20)
+		rng, kind, want := rand.New(rand.NewPCG(seed, 2)), seed%4, make([]byte, 8<<20)
 		rand.NewChaCha8([32]byte{byte(seed)}).Read(want)
 		newFile := func() *File {
 			f := &File{Name: "f", SHA256: fmt.Sprintf("%x", sha256.Sum256(want)), Size: int64(len(want)), Root: must.Get(os.OpenRoot(t.TempDir())), Draft: "draft"}
@@ -35,11 +34,13 @@ func TestEarlyStretchesNeverGiveAWrongFile(t *testing.T) {
 		case otherVersion:
 			early = bytes.Repeat([]byte{7}, len(want))
 			patched.Spoil(0, f.Size) // so that blocksOf copies
+		case held:
+			patched = nil
 		case otherSpare:
 			patched = newFile().Spare
 		}
-		e := NewEarly(patched, semaphore.NewWeighted(2))
-		applyEarly(t, e, rng, early, patched)
+		e := NewEarly(patched, f.Size, semaphore.NewWeighted(2))
+		applyEarly(t, e, rng, early)
 		f.Adopt(e)
 
 		waypoints, ranges := sha256lanes.New().AddWithWaypoints(want), someSteps(rng, 1, f.Size)[0].Ranges
@@ -59,9 +60,9 @@ func TestEarlyStretchesNeverGiveAWrongFile(t *testing.T) {
 		}
 		patch()
 		e.Stop()
-		if f.Disown(done) == (kind == right) {
+		if f.Disown(done) == (kind <= held) {
 			t.Fatalf("seed %d: the file counts as checked: %t", seed, f.IsChecked())
-		} else if kind != right {
+		} else if kind > held {
 			patch()
 		}
 		if !f.IsChecked() || !bytes.Equal(must.Get(os.ReadFile(f.DraftPath())), want) || done.Load() != f.Size {
@@ -71,13 +72,13 @@ func TestEarlyStretchesNeverGiveAWrongFile(t *testing.T) {
 }
 
 // applyEarly begins to apply the first of some stretches and about half of the others, and gives up a few.
-func applyEarly(t *testing.T, e *Early, rng *rand.Rand, data []byte, to *spare.File) {
+func applyEarly(t *testing.T, e *Early, rng *rand.Rand, data []byte) {
 	waypoints := sha256lanes.New().AddWithWaypoints(data)
-	for i, r := range someSteps(rng, 1, to.Size)[0].Ranges {
+	for i, r := range someSteps(rng, 1, e.Size)[0].Ranges {
 		switch way := rng.IntN(4); {
 		case i == 0 || way < 2:
 			e.Expect(r).Apply(blocksOf(data[r.From:r.To], 1<<20, r.From, waypoints))
-			if e.Expect(Range{r.To - 1, r.To}) != nil || e.Expect(Range{to.Size, to.Size + 1}) != nil {
+			if e.Expect(Range{r.To - 1, r.To}) != nil || e.Expect(Range{e.Size, e.Size + 1}) != nil {
 				t.Error("a stretch overlaps another, or lies outside the spare")
 			}
 		case way == 2:

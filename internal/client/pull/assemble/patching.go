@@ -29,9 +29,10 @@ var errNotGiven = errors.New("the patch has not come")
 
 // Patching applies patches to drafts. It is used once.
 type Patching struct {
-	needs func(*File, Range) bool
-	gave  func(*File, Range)
-	files []*patchedFile
+	needs   func(*File, Range) bool
+	gave    func(*File, Range)
+	files   []*patchedFile
+	onStart []func() error // run beside the fetch
 
 	ctx    context.Context
 	work   *errgroup.Group
@@ -84,7 +85,11 @@ func (p *Patching) Expect(target *File, steps []Step) [][]*Stretch {
 		f.final, p.files = stretches[len(steps)-1], append(p.files, f)
 	}
 	if len(target.adopted) > 0 {
-		f.final = slices.SortedFunc(slices.Values(slices.Concat(f.final, target.adopted)), func(a, b *Stretch) int { return cmp.Compare(a.From, b.From) })
+		f.final = slices.Clone(f.final)
+		for _, s := range target.adopted {
+			f.final = append(f.final, f.takeOver(s))
+		}
+		slices.SortFunc(f.final, func(a, b *Stretch) int { return cmp.Compare(a.From, b.From) })
 	}
 	return stretches
 }
@@ -103,6 +108,9 @@ func (p *Patching) Run(ctx context.Context, ready func() error, fetch func(conte
 	cores := int64(runtime.GOMAXPROCS(0))
 	p.cores, p.failed = semaphore.NewWeighted(cores), make(chan struct{})
 	p.cores.TryAcquire(cores) // until there are drafts
+	for _, start := range p.onStart {
+		p.work.Go(start)
+	}
 	p.work.Go(func() error {
 		if !fetch(p.ctx) {
 			close(p.failed)
@@ -135,7 +143,7 @@ func (p *Patching) Run(ctx context.Context, ready func() error, fetch func(conte
 // await waits until a stretch has been applied.
 func (p *Patching) await(s *Stretch) error {
 	var lost <-chan struct{}
-	if s.early != nil {
+	if s.lost != nil {
 		lost = s.lost.Done()
 	}
 	select {

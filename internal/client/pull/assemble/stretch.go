@@ -40,7 +40,8 @@ type Stretch struct {
 	hashed  *hashedRange // nil unless it is final and has waypoints
 
 	early *Early
-	lost  context.Context // ends once an early stretch has been applied, or never will be
+	held  Blocks          // is set in place of applying it, if it IsHeld
+	lost  context.Context // if set, has ended by the time that it is known never to be applied
 	lose  func()
 }
 

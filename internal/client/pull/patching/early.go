@@ -1,6 +1,7 @@
 package patching
 
-// This file fetches the pieces of a push that has not been committed yet, and applies them to the spares.
+// This file fetches the pieces of a push that has not been committed yet, and applies them to the spares. Those of
+// a file that has no spare are held until the commit.
 
 import (
 	"context"
@@ -37,8 +38,8 @@ type Attempt struct {
 }
 
 type earlyFile struct {
-	*assemble.Early // nil if the file has no spare
-	firstPart       int
+	*assemble.Early
+	firstPart int
 }
 
 // BeginAttempt fetches and applies pieces as they are added, until End. It needs f's Next, Shared, Spools, Density and Ready. live must be
@@ -53,11 +54,7 @@ func BeginAttempt(f *Fetcher, hub Hub, name string, signers []ed25519.PublicKey,
 		if _, isTwin := a.files[o.SHA256]; isTwin {
 			continue
 		}
-		file := earlyFile{firstPart: len(a.parts)}
-		if spares[i] != nil {
-			file.Early = assemble.NewEarly(spares[i], cores)
-		}
-		a.files[o.SHA256], a.bases[o.SHA256] = file, o.Path
+		a.files[o.SHA256], a.bases[o.SHA256] = earlyFile{assemble.NewEarly(spares[i], o.Size, cores), len(a.parts)}, o.Path
 		a.set.files = append(a.set.files, o.SHA256)
 		for range o.Size/pullpatch.EarlySlotLen + 1 {
 			a.parts = append(a.parts, &part{})
@@ -72,12 +69,12 @@ func BeginAttempt(f *Fetcher, hub Hub, name string, signers []ed25519.PublicKey,
 	return a
 }
 
-// Add adds pieces that the hub has named. It ignores those that it has already, and those that fit no spare.
+// Add adds pieces that the hub has named. It ignores those that it has already, and those that lie outside their base.
 func (a *Attempt) Add(pieces []patch.Request) {
 	a.grow(func() {
 		for _, r := range pieces {
 			file := a.files[r.Bases()[0]]
-			if a.isSealed || file.Early == nil || r[len(r)-1].End() > file.Spare.Size {
+			if a.isSealed || r[len(r)-1].End() > file.Size {
 				continue
 			}
 			i := file.firstPart + int(r[0].Offset/pullpatch.EarlySlotLen)
@@ -157,26 +154,33 @@ func (a *Attempt) FromHub(ctx context.Context, i int) (int64, error) {
 	n, err := a.set.FromHub(ctx, i)
 	a.received.Add(n)
 	if err != nil && ctx.Err() == nil {
-		for _, s := range a.parts[i].pieces[0].stretches {
-			s.GiveUp()
-		}
+		a.parts[i].giveUp()
 		return n, nil
 	}
 	return n, err
 }
 
+func (p *part) isHeld() bool {
+	return slices.ContainsFunc(p.pieces[0].stretches, (*assemble.Stretch).IsHeld)
+}
+
+// giveUp is for an attempt's part.
+func (p *part) giveUp() {
+	for _, s := range p.pieces[0].stretches {
+		s.GiveUp()
+	}
+}
+
 // Received is the length of the pieces that have come.
 func (a *Attempt) Received() int64 {
-	if a == nil {
-		return 0
-	}
 	return a.received.Load()
 }
 
 // Offer has each file adopt the stretches for its base, if the plans give it from that alone in one step. They must be AsPushed.
-func (a *Attempt) Offer(plans *Plans) {
+// Pieces that are only held may be applied to the server's one copy, so the hub must have confirmed them.
+func (a *Attempt) Offer(plans *Plans, confirmed pullpatch.Confirmed) (anyHas bool) {
 	if a == nil {
-		return
+		return false
 	}
 	untaken := maps.Clone(a.files)
 	for _, b := range plans.batches {
@@ -186,12 +190,14 @@ func (a *Attempt) Offer(plans *Plans) {
 			if len(bases) != 1 || len(plan.Earlier) > 0 {
 				continue
 			}
-			if file := untaken[bases[0]]; file.Early != nil && file.Spare.Size == b.files[i].Size {
+			file, isUntaken := untaken[bases[0]]
+			if isUntaken && file.Size == b.files[i].Size && (file.Spare != nil || slices.Contains(confirmed[a.Name], pullpatch.ShortName(bases[0]))) {
 				b.files[i].Adopt(file.Early)
 				delete(untaken, bases[0])
 			}
 		}
 	}
+	return len(untaken) < len(a.files)
 }
 
 // KeepTo stops writing to every spare, except where that is the draft of one of these files, which has adopted its stretches.
@@ -200,8 +206,10 @@ func (a *Attempt) KeepTo(files []*assemble.File) {
 		return
 	}
 	for _, file := range a.files {
-		goesOn := func(f *assemble.File) bool { return f.Spare == file.Spare && f.HasAdopted(file.Early) }
-		if file.Early != nil && !slices.ContainsFunc(files, goesOn) {
+		goesOn := func(f *assemble.File) bool {
+			return (file.Spare == nil || f.Spare == file.Spare) && f.HasAdopted(file.Early)
+		}
+		if !slices.ContainsFunc(files, goesOn) {
 			file.Stop()
 		}
 	}

@@ -162,7 +162,11 @@ func (s *set) handOver(p *part, wire []byte) {
 	}
 	if s.inMemory.Add(n) > mostInMemory {
 		mustWait = !isSaved
-		if isSaved {
+		if mustWait && p.isHeld() { // It would wait for the commit.
+			s.inMemory.Add(-n)
+			p.giveUp()
+			return
+		} else if isSaved {
 			s.inMemory.Add(-n)
 			load = func() [][]byte {
 				saved, _ := s.readSpooled(p) // A failure shows in the file's SHA-256.

@@ -30,9 +30,13 @@ type File struct {
 	mapped mapping
 	copied int64 // Only so much of mapped may be touched. The rest has no pages yet, and there may be no room for them.
 
-	closing sync.RWMutex // is locked for reading during Change
-	mu      sync.Mutex
-	spoiled recipe.Runs
+	blankIn string     // the folder of a blank: see blank.go
+	writing sync.Mutex // The kernel would make a second writer spin.
+
+	isClosed bool
+	closing  sync.RWMutex // is locked for reading during Change
+	mu       sync.Mutex
+	spoiled  recipe.Runs
 }
 
 func create(dir string, o Original) (_ *File, err error) {
@@ -87,7 +91,7 @@ func (f *File) becomeDraft(root *os.Root, name string) error {
 		return err
 	}
 	defer dir.Close()
-	if err := linux.GiveName(f.file, dir, path.Base(name)); err != nil {
+	if err := linux.GiveName(f.opened(), dir, path.Base(name)); err != nil {
 		return err
 	}
 	return root.Chtimes(name, time.Time{}, time.Now()) // Writes through the mapping will not change its time.
@@ -98,7 +102,7 @@ func (f *File) Is(open *os.File) bool {
 	if f == nil {
 		return false
 	}
-	own, _ := f.file.Stat()
+	own, _ := f.opened().Stat()
 	other, _ := open.Stat()
 	return os.SameFile(own, other)
 }
@@ -116,7 +120,7 @@ func (f *File) Memory(from, to int64) []byte {
 func (f *File) Holds(from, to int64) string {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if slices.ContainsFunc(f.spoiled, func(r recipe.Run) bool { return int64(r.From) < to && from < int64(r.To) }) {
+	if f.blankIn != "" || slices.ContainsFunc(f.spoiled, func(r recipe.Run) bool { return int64(r.From) < to && from < int64(r.To) }) {
 		return ""
 	}
 	return f.SHA256
@@ -131,10 +135,14 @@ func (f *File) Spoil(from, to int64) {
 	}
 }
 
-// Change calls change with the Memory of a spare that is whole, unless its Stock has given it up. It may be called at any time.
+// Change lets change write some bytes that have been claimed, of a spare that is whole or blank. It may be called at any time, and
+// fails if the Stock has given the spare up.
 func (f *File) Change(from, to int64, change func([]byte)) (finished bool) {
 	f.closing.RLock()
 	defer f.closing.RUnlock()
+	if f.blankIn != "" {
+		return !f.isClosed && f.writeBlank(from, to, change)
+	}
 	data := f.Memory(from, to)
 	return data != nil && Touch(func() { change(data) })
 }
@@ -144,7 +152,7 @@ func (f *File) close() {
 		f.closing.Lock()
 		defer f.closing.Unlock()
 		f.mapped.close()
-		f.copied = 0
+		f.copied, f.isClosed = 0, true
 		f.file.Close()
 	}
 }

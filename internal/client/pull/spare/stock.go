@@ -5,7 +5,7 @@
 // draft is that copy, and the pull only changes the weights that have moved, and hashes the result.
 //
 // A spare is never a file that was published, so no loader can have it open. It goes with the process, however that ends. A disk
-// gets no spares, since it would have to write each version twice. journal/a-servers-step.md has the figures.
+// gets no copies, since it would have to write each version twice. journal/a-servers-step.md has the figures.
 package spare
 
 import (
@@ -35,6 +35,8 @@ const (
 type Stock struct {
 	// RoomIn returns how many more bytes spares may take in a folder. Only Tend needs it.
 	RoomIn func(dir string) int64
+	// RoomOnDisk, if set, does the same for blanks. It is zero for a folder in memory.
+	RoomOnDisk func(dir string) int64
 
 	dir    string
 	places []*place
@@ -53,13 +55,33 @@ func (p *place) drop() {
 	p.spare = nil
 }
 
+func (p *place) hasSpare() bool { return p.spare != nil && p.spare.opened() != nil }
+
 func (p *place) isWanted() bool { return time.Now().Before(p.until) }
 
 func (p *place) lacking() int64 {
 	if p.spare == nil {
 		return p.Size
 	}
+	if p.spare.blankIn != "" {
+		return p.Size - p.spare.claimed()
+	}
 	return p.Size - p.spare.copied
+}
+
+// sizes returns the bytes of the live files, and how many of those their spares do not take yet.
+func (s *Stock) sizes() (total, lacking int64) {
+	for _, p := range s.places {
+		total, lacking = total+p.Size, lacking+p.lacking()
+	}
+	return total, lacking
+}
+
+func (s *Stock) roomOnDisk() int64 {
+	if s.RoomOnDisk == nil {
+		return 0
+	}
+	return s.RoomOnDisk(s.dir)
 }
 
 // Follow says which weight files are live now, and in which folder drafts are made. Those that have not changed keep their spares.
@@ -86,6 +108,10 @@ func (s *Stock) Follow(dir string, live []Original) {
 // It gives up all of them if less than half of the margin is free. It should be called every few seconds, and never during a pull.
 func (s *Stock) Tend(ctx context.Context) {
 	s.closeGiven()
+	if room := s.roomOnDisk(); room > 0 {
+		s.tendBlanks(room)
+		return
+	}
 	for ctx.Err() == nil {
 		var total, lacking int64
 		var unfinished []*place
@@ -130,24 +156,23 @@ func (p *place) grow(dir string) {
 // Inventory is what a Stock has at one time.
 type Inventory struct {
 	Live   []Original
-	Spares []*File // for each of those, or nil if it has no whole one
+	Spares []*File // for each of those, or nil if it has none that is whole or blank
 	Dir    string
-	Room   int64 // how many more bytes may be written there
+	Room   int64 // how many more bytes may be written there, beside those of the next version
 }
 
-// Inventory returns false if no spare is whole.
-func (s *Stock) Inventory() (all Inventory, hasAny bool) {
+// Inventory may be called after Tend.
+func (s *Stock) Inventory() Inventory {
+	total, lacking := s.sizes()
+	all := Inventory{Dir: s.dir, Room: max(s.RoomIn(s.dir), s.roomOnDisk()) - lacking - total/marginShare/2}
 	for _, p := range s.places {
-		var whole *File
-		if p.lacking() == 0 {
-			whole, hasAny = p.spare, true
+		usable := p.spare
+		if usable != nil && usable.blankIn == "" && p.lacking() > 0 {
+			usable = nil
 		}
-		all.Live, all.Spares = append(all.Live, p.Original), append(all.Spares, whole)
+		all.Live, all.Spares = append(all.Live, p.Original), append(all.Spares, usable)
 	}
-	if hasAny {
-		all.Dir, all.Room = s.dir, s.RoomIn(s.dir)/2
-	}
-	return all, hasAny
+	return all
 }
 
 // Draft is a weight file that a pull is about to put together.
@@ -165,7 +190,7 @@ func (s *Stock) Give(drafts []Draft) []*File {
 	spares := make([]*File, len(drafts))
 	for _, nameOf := range []func(string) string{path.Clean, path.Base} {
 		for i, d := range drafts {
-			fits := func(p *place) bool { return p.spare != nil && p.Size == d.Size && nameOf(p.Name) == nameOf(d.Name) }
+			fits := func(p *place) bool { return p.hasSpare() && p.Size == d.Size && nameOf(p.Name) == nameOf(d.Name) }
 			if at := slices.IndexFunc(s.places, fits); spares[i] == nil && at >= 0 && s.places[at].spare.becomeDraft(d.Root, d.Path) == nil {
 				spares[i], s.places[at].spare = s.places[at].spare, nil
 				s.given = append(s.given, spares[i])
@@ -180,7 +205,7 @@ func (s *Stock) Give(drafts []Draft) []*File {
 
 // GiveUp frees all the room that spares hold, and reports whether there were any. No pull may be using them.
 func (s *Stock) GiveUp() (hadAny bool) {
-	hadAny = len(s.given) > 0 || slices.ContainsFunc(s.places, func(p *place) bool { return p.spare != nil })
+	hadAny = len(s.given) > 0 || slices.ContainsFunc(s.places, (*place).hasSpare)
 	s.closeGiven()
 	s.dropAll()
 	return hadAny
