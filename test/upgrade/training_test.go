@@ -33,8 +33,9 @@ type training struct {
 // trainer pushes steps with `granary push`, and releases each.
 type trainer struct {
 	*cluster.Client
-	base    string // the folder of its last step
-	patched int    // how many of its steps it has sent as patches
+	base      string // the folder of its last step
+	patched   int    // how many of its steps it has sent as patches
+	isCurrent bool   // it lets followers patch early
 }
 
 // follower runs `granary pull --follow`. After each switch it writes the commit and its folder to the file loaded.
@@ -45,12 +46,12 @@ type follower struct {
 // startTraining pushes the first steps, and starts the followers. They may have an endpoint of their own.
 func (in installation) startTraining(endpoint, followersEndpoint string) *training {
 	tr := &training{in: in, weights: checkpoint.New(1, ranks*4<<20, ranks)}
-	for _, build := range []func() (string, error){in.from.binary, cluster.Binary} {
+	for i, build := range []func() (string, error){in.from.binary, cluster.Binary} {
 		binary, err := build()
 		must(in.t, err)
 		client := in.Client(cluster.Current)
 		client.Binary, client.Endpoint = binary, endpoint
-		tr.trainers = append(tr.trainers, &trainer{Client: client})
+		tr.trainers = append(tr.trainers, &trainer{Client: client, isCurrent: i == 1})
 	}
 	must(in.t, tr.round())
 	for _, t := range tr.trainers {
@@ -129,6 +130,9 @@ func (t *trainer) push(ctx context.Context, weights *checkpoint.Checkpoint, dir 
 		args := []string{trainedRepo, dir, "--json", "--step", filepath.Base(dir), fmt.Sprintf("--part=%d/%d", rank, ranks)}
 		for i := rank; i < len(weights.Files); i += ranks {
 			args = append(args, "--include", weights.Files[i].Name)
+		}
+		if t.isCurrent {
+			args = append(args, "--early")
 		}
 		pushes.Go(func() error {
 			out, err := cluster.Output(t.PushCommand(ctx, args...))
