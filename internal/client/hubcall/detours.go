@@ -194,7 +194,8 @@ func (d *detours) learn(req *http.Request, last *leg, preferred netip.Addr) {
 	if isUrgent(req.Context()) {
 		d.wait.Add((int64(time.Since(last.began)) - d.wait.Load()) / 8)
 	}
-	if name := last.resp.Header.Get(hubapi.AnsweredByHeader); d.answeredBy == "" {
+	name := last.resp.Header.Get(hubapi.AnsweredByHeader)
+	if d.answeredBy == "" {
 		d.answeredBy = name
 	} else if name != "" && name != d.answeredBy {
 		d.isBalanced = true

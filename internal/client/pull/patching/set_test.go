@@ -62,7 +62,7 @@ func TestWithItsMemoryFullAChainFetchesOnlyItsOldestStep(t *testing.T) {
 		f.inMemory.Store(mostInMemory + 1)
 		step := func(name string, earlier ...*set) *set {
 			s := &set{Fetcher: f, earlier: earlier, fetched: make(chan struct{}), parts: []*part{{list: pullpatch.List{{File: name}}}}}
-			go s.FromHub(t.Context(), 0) //nolint:errcheck // the hub fails
+			go s.FromHub(t.Context(), 0)
 			return s
 		}
 		oldest := step("oldest")
