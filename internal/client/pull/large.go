@@ -72,7 +72,7 @@ func (try *pullTry) askForPlans(ctx context.Context, files []*assemble.File, una
 // their recipes.
 func (try *pullTry) makeAsPushed(ctx context.Context, files, patched []*assemble.File, plans *patching.Plans, room func() (int64, error)) error {
 	both, ctx := errgroup.WithContext(ctx)
-	try.attempt.Offer(plans)
+	try.hasAdopted = try.attempt.Offer(plans, try.lookups.preview().Plans.Early)
 	both.Go(func() error { return try.patchAfterEarly(ctx, patched, plans, room) })
 	both.Go(func() error {
 		if _, err := room(); err != nil {
@@ -147,7 +147,7 @@ func (try *pullTry) fill(ctx context.Context, set *assemble.Set, plans *patching
 }
 
 func (try *pullTry) patch(ctx context.Context, into *assemble.Patching, plans *patching.Plans, room func() (int64, error)) error {
-	f := &patching.Fetcher{Plans: plans, Next: try.fetcher(), Shared: try.Fetcher != nil && !try.job.filledTheDisk, Spools: &try.spools,
+	f := &patching.Fetcher{Plans: plans, Next: try.fetcher(), Shared: try.Fetcher != nil && !try.job.filledTheDisk, Spools: &try.spools, Density: &try.density,
 		Ready: room, Fetched: try.job.nearlyDone, Say: try.Say}
 	received, err := f.Fetch(ctx, into)
 	try.peers.Add(received.Peers)
