@@ -80,13 +80,13 @@ func (*pushCmd) Help() string {
 
 func (c *pushCmd) Run(ctx context.Context) error {
 	kind, name := c.split(c.Repo)
-	hub, _, err := hubcall.FromEnvironment(string(kind), name)
+	hub, cacheDir, err := hubcall.FromEnvironment(string(kind), name)
 	if err != nil {
 		return err
 	}
 	p := &push.Pusher{Hub: hub, Folder: c.Folder, Branch: c.Revision, Message: c.Message, Include: c.Include, Exclude: c.Exclude, Delete: c.Delete,
 		Part: push.Part{Number: c.Part.number, Of: c.Part.of, Step: c.Step, Timeout: c.Timeout},
-		Base: c.Base, KeepBase: c.KeepBase, Early: c.Early, Public: c.Public,
+		Base: c.Base, CacheDir: cacheDir, KeepBase: c.KeepBase, Early: c.Early, Public: c.Public,
 		StateDir: filepath.Join(hubcall.Home(), "granary", "push"), Say: func(message string) { fmt.Fprintln(os.Stderr, printable(message)) }}
 	stop := showProgress(func() string {
 		if awaited := p.Progress.Waiting.Load(); awaited != nil {

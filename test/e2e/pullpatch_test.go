@@ -223,7 +223,7 @@ api.permanently_delete_lfs_files(repo, list(api.list_lfs_files(repo)), rewrite_h
 	for u, planned := range map[tenant]bool{alice: true, bob: false} {
 		hub := &hubcall.Client{Endpoint: c.Endpoint, Token: func() string { return u.Token }, Type: "model", Repo: "alice/public", HTTP: &http.Client{}}
 		answer, err := hub.Plans(t.Context(), pullpatch.Ask{Wanted: []pullpatch.File{{SHA256: sumOf(tuned)}},
-			Held: []pullpatch.File{{SHA256: sumOf(base), Layout: "unknown"}}}, []int64{tuned.size()}, pullpatch.MostSteps)
+			Held: []pullpatch.File{{SHA256: sumOf(base)}}}, []int64{tuned.size()}, pullpatch.MostSteps)
 		must(t, err)
 		if got := answer.Plans[0]; reflect.DeepEqual(got, pullpatch.Plan{}) == planned {
 			t.Errorf("the owner of %s got the plan %v", u.repo, got)

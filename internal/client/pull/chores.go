@@ -16,7 +16,6 @@ import (
 	"granary/internal/client/pull/parts"
 	"granary/internal/client/pull/spare"
 	"granary/internal/clock"
-	"granary/internal/format/patch"
 	"granary/internal/format/progress"
 	"granary/internal/linux"
 )
@@ -129,16 +128,12 @@ func (p *Puller) tidy(ctx context.Context, remove func(folder.Folder)) {
 	}
 }
 
-func deservesSpare(name string, size int64) bool {
-	return size >= spare.MinSize && patch.HoldsTensors(name)
-}
-
 // takeSpares makes the spares into the drafts of those files that they fit.
 func (try *pullTry) takeSpares(files []*assemble.File) {
 	var drafts []spare.Draft
 	var takers []*assemble.File
 	for _, f := range files {
-		if root, isFolder := f.Root.(*os.Root); isFolder && !f.InPlace.Load() && deservesSpare(f.Name, f.Size) {
+		if root, isFolder := f.Root.(*os.Root); isFolder && !f.InPlace.Load() && f.Size >= spare.MinSize {
 			drafts, takers = append(drafts, spare.Draft{Name: f.Name, Size: f.Size, Root: root, Path: f.Draft}), append(takers, f)
 		}
 	}
@@ -153,7 +148,7 @@ func (try *pullTry) orderSpares() {
 	var live []spare.Original
 	var draftsDir string
 	for _, t := range try.targets {
-		if deservesSpare(t.Path, t.Size) {
+		if t.Size >= spare.MinSize {
 			live = append(live, spare.Original{Name: t.Path, SHA256: t.SHA256, Size: t.Size, Path: t.Final})
 			draftsDir = filepath.Join(t.Root.Name(), filepath.Dir(t.Draft))
 		}

@@ -11,42 +11,60 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
 
-	"granary/internal/client/hubapi"
-	"granary/internal/client/hubcall"
 	"granary/internal/client/xetupload"
+	"granary/internal/format/likeness"
 	"granary/internal/format/patch"
-	"granary/internal/format/pushed"
 	"granary/internal/format/safetensors"
-	"granary/internal/parallel"
 )
 
 // leastPatched is the size of the smallest file that is worth a patch.
 const leastPatched = 64 << 10
 
-func mayBePatched(path string, size int64) bool {
-	return size >= leastPatched && patch.HoldsTensors(path)
-}
-
 func patchable(files []*file) []*file {
-	return slices.DeleteFunc(slices.Clone(files), func(f *file) bool { return f.inline || !mayBePatched(f.path, f.size()) })
+	return slices.DeleteFunc(slices.Clone(files), func(f *file) bool { return f.inline || f.size() < leastPatched })
 }
 
-// bases is an earlier version. A plan names each of its files by its local path.
+// bases are the earlier files. A plan names each by its local path.
 type bases struct {
-	matcher func() *patch.Matcher
-	sha256  map[string]func() (string, error)
-	refused func(why error)
-	known   map[stamp]string // the SHA-256 of each file of the last push
-	// hasEarlier says that there is a base from outside this push, or that one inside it has been of use.
+	ctx context.Context // of the push
+	// versions are tried in turn: the last push or the folder that was named, and then the cache.
+	versions []func() version
+	refused  func(why error)
+	known    map[stamp]string // the SHA-256 of each file of the last push
+	// hasEarlier says that there is a base from outside this push, or that another has been of use.
 	hasEarlier atomic.Bool
+	unmatched  sync.Map // has each *file that has got no plan, and whether it is compressed
 }
 
-// findBases returns nil if there is no earlier version of any use.
+// version is some files that the hub probably has.
+type version struct {
+	*likeness.Matcher
+	sha256 map[string]func() (string, error)
+}
+
+func newVersion(files []*file, pushing int64) version {
+	v := version{&likeness.Matcher{Read: likeness.ReadFiles, Size: pushing}, map[string]func() (string, error){}}
+	for _, f := range files {
+		v.Bases = append(v.Bases, f.described())
+		v.sha256[f.local] = sync.OnceValues(func() (string, error) {
+			if f.sha256 != "" {
+				return f.sha256, nil
+			}
+			return hashFile(f.local)
+		})
+	}
+	return v
+}
+
+func (f *file) described() likeness.File {
+	return likeness.File{ID: f.local, Path: f.path, Size: f.size()}
+}
+
+// findBases returns nil if the push has no file that is worth a patch.
 func (p *Pusher) findBases(ctx context.Context, pushing []*file) *bases {
 	size := sizeOf(patchable(pushing))
 	if size == 0 {
@@ -64,38 +82,28 @@ func (p *Pusher) findBases(ctx context.Context, pushing []*file) *bases {
 	for _, f := range pushing {
 		pushed[f.stamp()] = true
 	}
-	// A file of this push can be a base only if the hub has it already, as it has the earlier steps in a run's folder.
-	earlier = slices.DeleteFunc(patchable(earlier), func(f *file) bool { return pushed[f.stamp()] && known[f.stamp()] == "" })
-	slices.SortStableFunc(earlier, func(a, b *file) int { return cmp.Compare(b.stamp().Modified, a.stamp().Modified) }) // the newest is preferred
-	if len(earlier) == 0 {
-		return nil
+	for _, f := range earlier {
+		f.sha256 = known[f.stamp()]
 	}
+	// A file of this push can be a base only if the hub has it already, as it has the earlier steps in a run's folder.
+	earlier = slices.DeleteFunc(patchable(earlier), func(f *file) bool { return pushed[f.stamp()] && f.sha256 == "" })
+	slices.SortStableFunc(earlier, newestFirst)
 
 	var said sync.Once
-	b := &bases{known: known, sha256: map[string]func() (string, error){}, refused: func(why error) {
+	b := &bases{ctx: ctx, known: known, refused: func(why error) {
 		said.Do(func() {
 			p.Say(fmt.Sprintf("Some bytes are sent in full, since the hub could not use their patches (%v).", why))
 		})
 	}}
-	b.hasEarlier.Store(slices.ContainsFunc(earlier, func(f *file) bool { return !pushed[f.stamp()] && !f.dwarfs(size) }))
-	for _, f := range earlier {
-		b.sha256[f.local] = sync.OnceValues(func() (string, error) {
-			if sum, ok := known[f.stamp()]; ok {
-				return sum, nil
-			}
-			return hashFile(f.local)
-		})
+	b.hasEarlier.Store(slices.ContainsFunc(earlier, func(f *file) bool { return !pushed[f.stamp()] && !dwarfs(f.size(), size) }))
+	b.versions = []func() version{
+		sync.OnceValue(func() version { return newVersion(earlier, size) }),
+		sync.OnceValue(func() version { return newVersion(p.cachedBases(ctx, patchable(pushing)), size) }),
 	}
-	b.matcher = sync.OnceValue(func() *patch.Matcher {
-		described := make([]patch.File, len(earlier))
-		_ = parallel.For(ctx, len(earlier), runtime.GOMAXPROCS(0), func(_ context.Context, i int) error {
-			described[i] = earlier[i].describe()
-			return nil
-		}) // It fails only if the push has been stopped.
-		return patch.NewMatcher(described)
-	})
 	return b
 }
+
+func newestFirst(a, b *file) int { return cmp.Compare(b.stamp().Modified, a.stamp().Modified) }
 
 func (p *Pusher) listBase() (files []*file) {
 	root, err := realPath(p.Base)
@@ -108,67 +116,57 @@ func (p *Pusher) listBase() (files []*file) {
 	return files
 }
 
-// describe lists no tensors unless the file is valid safetensors. It is then matched by its offsets.
-func (f *file) describe() patch.File {
-	described := patch.File{ID: f.local, Path: f.path, Size: f.size()}
-	if opened, err := os.Open(f.local); err == nil {
-		defer opened.Close()
-		described.Tensors, _ = safetensors.ReadTensors(opened, f.size())
-	}
-	return described
-}
-
-// baseOf returns nil unless a sample shows that patches are worth having for the file.
+// baseOf returns nil unless the file resembles an earlier one.
 func (b *bases) baseOf(f *file) *xetupload.Base {
-	if b == nil || !mayBePatched(f.path, f.size()) || b.known[f.stamp()] != "" {
+	if b == nil || f.size() < leastPatched || b.known[f.stamp()] != "" {
 		return nil
 	}
-	readAgain := func(into []byte, offset int64) error { return readAt(f.local, into, offset) }
-	sampled := openFiles{}
-	defer sampled.close()
-	plan, _ := patch.Choose(b.matcher().Plans(f.describe()), func(sample patch.Request, base, data []byte) error {
-		for _, s := range sample {
-			if err := sampled.readAt(f.local, data[:s.Len], s.Offset); err != nil {
-				return err
-			}
-			data = data[s.Len:]
-		}
-		return pushed.BaseReader(sampled.readAt).Fill(base, sample)
-	})
-	if plan == nil {
+	var found likeness.Result
+	var v version
+	for i := 0; i < len(b.versions) && found.Plan == nil && !found.IsCompressed; i++ {
+		v = b.versions[i]()
+		found, _ = v.Plan(b.ctx, f.described()) // What cannot be read only costs bytes.
+	}
+	if found.Plan == nil {
+		b.unmatched.Store(f, found.IsCompressed)
 		return nil
 	}
 	b.hasEarlier.Store(true)
-	for _, base := range patch.Request(plan).Bases() {
-		go b.sha256[base]() //nolint:errcheck // this only starts the work early
+	for _, base := range patch.Request(found.Plan).Bases() {
+		go v.sha256[base]() //nolint:errcheck // this only starts the work early
 	}
-	return &xetupload.Base{Plan: plan, Read: readAt, ReadAgain: readAgain, Refused: b.refused,
-		SHA256: func(base string) (string, error) { return b.sha256[base]() }}
+	return &xetupload.Base{Plan: withKinds(found.Plan, f.tensors()), Read: readAt, Refused: b.refused,
+		ReadAgain: func(into []byte, offset int64) error { return readAt(f.local, into, offset) },
+		SHA256:    func(base string) (string, error) { return v.sha256[base]() }}
 }
 
-// openFiles has the files that one goroutine has read from, by their paths.
-type openFiles map[string]*os.File
-
-func (o openFiles) readAt(path string, into []byte, offset int64) (err error) {
-	if o[path] == nil {
-		if o[path], err = os.Open(path); err != nil {
-			return err
-		}
+// tensors lists none unless the file is valid safetensors.
+func (f *file) tensors() (tensors []safetensors.Tensor) {
+	if opened, err := os.Open(f.local); err == nil {
+		defer opened.Close()
+		tensors, _ = safetensors.ReadTensors(opened, f.size())
 	}
-	_, err = o[path].ReadAt(into, offset)
-	return err
+	return tensors
 }
 
-func (o openFiles) close() {
-	for _, f := range o {
-		f.Close()
+// withKinds gives a whole file's plan the dtypes of its tensors. That spares every coder the guessing.
+func withKinds(plan patch.Plan, tensors []safetensors.Tensor) patch.Plan {
+	if len(tensors) == 0 {
+		return plan
 	}
+	kinds := patch.Plan{{Len: int(tensors[0].From), Kind: patch.Bytes}}
+	for _, t := range tensors {
+		kinds = kinds.Append(patch.Segment{Offset: t.From, Len: int(t.To - t.From), Kind: patch.KindOf(t.Dtype)})
+	}
+	kinds = patch.Plan(kinds.Within(0, plan[len(plan)-1].End()))
+	for i := range kinds {
+		kinds[i].Base, kinds[i].BaseOffset = "itself", kinds[i].Offset
+	}
+	return kinds.Through(map[string]patch.Plan{"itself": plan})
 }
 
 func readAt(path string, into []byte, offset int64) error {
-	once := openFiles{}
-	defer once.close()
-	return once.readAt(path, into, offset)
+	return likeness.ReadFiles(context.Background(), patch.Request{{Base: path, BaseOffset: offset, Len: len(into)}}, into)
 }
 
 func hashFile(path string) (string, error) {
@@ -180,18 +178,4 @@ func hashFile(path string) (string, error) {
 	sum := sha256.New()
 	_, err = io.Copy(sum, f)
 	return hex.EncodeToString(sum.Sum(nil)), err
-}
-
-// adviseBase is for a push that had no base. It says so if the push sent much of its weights, and the branch had weights before.
-func (p *Pusher) adviseBase(ctx context.Context) {
-	size := sizeOf(patchable(p.pushed))
-	if size == 0 || p.Hub.Sent() < size/4 {
-		return
-	}
-	ctx, cancel := context.WithTimeout(ctx, hubcall.Brief)
-	defer cancel()
-	before, _ := p.Hub.Files(ctx, p.head) // without the listing there is no advice
-	if slices.ContainsFunc(before, func(f hubapi.File) bool { return mayBePatched(f.Path, f.Size) }) {
-		p.Say("This push had no base, so it sent no patches. Keep the folder that was pushed last, or use --keep-base or --base.")
-	}
 }

@@ -13,6 +13,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"slices"
 
 	"golang.org/x/sys/unix"
 
@@ -74,8 +75,8 @@ func (p *Pusher) Finish(ctx context.Context) {
 		p.Say(fmt.Sprintf("The next push will have no base: %v.", err))
 		os.RemoveAll(p.baseDir())
 	}
-	if p.bases == nil || !p.bases.hasEarlier.Load() {
-		p.adviseBase(ctx)
+	if p.bases != nil {
+		p.advise(ctx)
 	}
 }
 
@@ -95,9 +96,12 @@ func (p *Pusher) remember(ctx context.Context, weights []*file) error {
 	for _, f := range weights {
 		wanted[nameFor(f.path)] = p.KeepBase
 	}
-	size := sizeOf(weights)
-	for _, f := range earlier.files() {
-		if _, replaced := wanted[nameFor(f.path)]; !replaced && f.dwarfs(size) && f.stamp() == last[f.local].Stamp {
+	others := slices.DeleteFunc(earlier.files(), func(f *file) bool {
+		_, replaced := wanted[nameFor(f.path)]
+		return replaced || f.stamp() != last[f.local].Stamp
+	})
+	if dwarfs(sizeOf(others), sizeOf(weights)) {
+		for _, f := range others {
 			next, wanted[nameFor(f.path)] = append(next, last[f.local]), true
 		}
 	}
@@ -124,8 +128,8 @@ func (p *Pusher) remember(ctx context.Context, weights []*file) error {
 	return os.WriteFile(filepath.Join(dir, noteName), must.Get(json.Marshal(next)), 0o600)
 }
 
-// dwarfs reports whether an earlier file is too large to be a version of weights with this size in all, as a model's is beside an adapter.
-func (f *file) dwarfs(size int64) bool { return f.size() > 2*size }
+// dwarfs reports whether earlier files are too large to be a version of the pushed ones, as a model's are beside an adapter or a plot.
+func dwarfs(earlier, pushed int64) bool { return earlier > 2*pushed }
 
 func (f *file) noted() notedFile { return notedFile{f.path, f.local, f.sha256, f.stamp()} }
 

@@ -24,6 +24,8 @@ type Pusher struct {
 	Part Part
 	// Base is a folder with an earlier version to send patches against. If it is empty, the last push's is used.
 	Base string
+	// CacheDir is the Hugging Face cache, which is searched for any file that has no other base.
+	CacheDir string
 	// KeepBase has Finish copy the weights, for a folder that will not last until the next push.
 	KeepBase bool
 	// Earlier is for PushMemory: the files of the last commit that it made, if they are still in memory.

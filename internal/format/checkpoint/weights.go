@@ -27,20 +27,15 @@ var (
 type ending struct {
 	// isAskedFor says that they are weights, which a loader opens only if it is asked for that format.
 	isAskedFor bool
-	isPatched  bool // see HoldsTensors
 	isTorch    bool // torch.save writes them, for a model or for an export
 }
 
-// endings is the one list of the formats in which tensors are saved.
+// endings lists the formats in which tensors are saved, besides the usual two.
 var endings = map[string]ending{
-	".safetensors": {isPatched: true}, ".bin": {isPatched: true},
-	".pt": {true, true, true}, ".pth": {true, true, true}, ".ckpt": {true, true, true}, distributedShard: {true, true, false}, ".gguf": {true, true, false},
+	".pt": {true, true}, ".pth": {true, true}, ".ckpt": {true, true}, distributedShard: {isAskedFor: true}, ".gguf": {isAskedFor: true},
 	".ggml": {isAskedFor: true}, ".onnx": {isAskedFor: true}, ".h5": {isAskedFor: true}, ".keras": {isAskedFor: true}, ".msgpack": {isAskedFor: true},
 	".npz": {isAskedFor: true}, ".tflite": {isAskedFor: true}, ".nemo": {isAskedFor: true}, ".pdparams": {isAskedFor: true},
 }
-
-// HoldsTensors reports whether a path ends like a file that trainers save at each step, be it weights or a state. Those get patches.
-func HoldsTensors(name string) bool { return endings[strings.ToLower(path.Ext(name))].isPatched }
 
 // IsSafetensors reports whether a path ends like a file whose header lists its tensors.
 func IsSafetensors(name string) bool { return strings.EqualFold(path.Ext(name), ".safetensors") }

@@ -1,11 +1,14 @@
-// Package likeness finds where a bundle's bytes lay in the previous version of some weights. It needs no name, no manifest and
-// no byte of that version, only its chunk tables. It does no I/O.
+// Package likeness finds where some bytes lay in the previous version of some weights, by the bytes alone. It serves pushes, pulls
+// and the hub.
 //
-// A table has each chunk's first eight bytes, its lead. So the tables sample a version about every 64 KiB, at known offsets.
-// Training moves most boundaries between chunks, but hardly changes the high bits of a weight. The search therefore looks
-// for the high bits of the old leads at every offset of a short stretch of the new bytes. Each hit proposes a shift, which
-// holds if the neighbouring leads are near the new bytes at the same distances. Following those leads shows how far it holds,
-// and about how large the patch will be.
+// An Index samples the old version: it has the first eight bytes, the lead, of each stretch. On the hub those are the chunks,
+// whose tables have their leads, so that no byte of that version is needed. Training hardly changes the high bits of a weight.
+// The search therefore looks for the high bits of the old leads at every offset of a short stretch of the new bytes. Each hit
+// proposes a shift, which holds if the neighbouring leads are near the new bytes at the same distances.
+//
+// For an arriving bundle, following those leads shows how far a shift holds, and about how large the patch will be (search.go).
+// A Matcher plans whole files, and can read both versions. It tries the same offsets first (matcher.go), and searches only if
+// those fail, to the byte (walk.go).
 //
 // A result is only a hint: a wrong one makes a patch longer, but never wrong.
 package likeness
@@ -44,11 +47,11 @@ type slot struct {
 	marks uint32 // has two bits for each of their keys, so that few searches need look at the chunks
 }
 
-// term is consecutive chunks of one bundle.
+// term is consecutive chunks of one bundle or file.
 type term struct {
 	first  int
-	bundle string
-	offset int // where they start in the bundle
+	base   string
+	offset int // where they start in the base
 }
 
 // NewIndex returns an Index with room for about so many chunks.
@@ -59,17 +62,36 @@ func NewIndex(chunks int) *Index {
 // Add appends the chunks [start, end) of a bundle, as far as there is room. Where several files resemble some bytes, the one
 // that was added first is preferred.
 func (x *Index) Add(ref bundle.Ref, table bundle.Table, start, end int) {
-	end = min(end, start+cap(x.chunks)-len(x.chunks)-len(x.terms)*memoryPerTerm/MemoryPerChunk)
-	if start < end {
-		x.terms = append(x.terms, term{len(x.chunks) - 1, ref.Hash.String(), table.DecodedOffset(start)})
+	x.addTerm(ref.Hash.String(), table.DecodedOffset(start), end-start, leadsOf(table, start))
+}
+
+// leads gives the lead and the length of each chunk of a term.
+type leads func(i int) (lead uint64, size int)
+
+func leadsOf(table bundle.Table, start int) leads {
+	return func(i int) (uint64, int) {
+		return table.Lead(start + i), table.DecodedOffset(start+i+1) - table.DecodedOffset(start+i)
 	}
-	for i := start; i < end; i++ {
+}
+
+func (x *Index) addTerm(base string, offset, chunks int, at leads) {
+	chunks = min(chunks, cap(x.chunks)-len(x.chunks)-len(x.terms)*memoryPerTerm/MemoryPerChunk)
+	if chunks > 0 {
+		x.terms = append(x.terms, term{len(x.chunks) - 1, base, offset})
+	}
+	for i := range chunks {
 		c := &x.chunks[len(x.chunks)-1]
-		s, marks := x.slotOf(keyOf(table.Lead(i)))
-		c.lead, c.before = table.Lead(i), s.last
+		lead, size := at(i)
+		s, marks := x.slotOf(keyOf(lead))
+		c.lead, c.before = lead, s.last
 		s.last, s.marks = int32(len(x.chunks)), s.marks|marks
-		x.chunks = append(x.chunks, chunk{at: c.at + uint32(table.DecodedOffset(i+1)-table.DecodedOffset(i))})
+		x.chunks = append(x.chunks, chunk{at: c.at + uint32(size)})
 	}
+}
+
+// termOf returns the number of a chunk's term.
+func (x *Index) termOf(chunk int) int {
+	return sort.Search(len(x.terms), func(i int) bool { return x.terms[i].first > chunk }) - 1
 }
 
 // slotOf returns a key's slot, and its bits among that slot's marks.
@@ -110,14 +132,13 @@ func keyOf(word uint64) uint64 {
 
 // appendRun appends to a plan the segments for a run's bytes.
 func (x *Index) appendRun(plan patch.Plan, r run) patch.Plan {
-	i := sort.Search(len(x.terms), func(i int) bool { return x.terms[i].first > r.first }) - 1
-	for from := r.from; from < r.to; i++ {
+	for i, from := x.termOf(r.first), r.from; from < r.to; i++ {
 		t, to := x.terms[i], r.to
 		if i+1 < len(x.terms) {
 			to = min(to, x.offsetOf(x.terms[i+1].first, r.hit))
 		}
 		if from < to {
-			plan = plan.Append(patch.Segment{Offset: int64(from), Len: to - from, Base: t.bundle, BaseOffset: int64(t.offset + from - x.offsetOf(t.first, r.hit))})
+			plan = plan.Append(patch.Segment{Offset: int64(from), Len: to - from, Base: t.base, BaseOffset: int64(t.offset + from - x.offsetOf(t.first, r.hit))})
 			from = to
 		}
 	}

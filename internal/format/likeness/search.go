@@ -52,20 +52,25 @@ type run struct {
 // search is the working memory of one call.
 type search struct {
 	*Index
-	table    bundle.Table
-	frame    func(chunk int) []byte
-	size     int
-	workLeft int
-	window   []byte
-	keys     [windowLen]uint64
-	decoder  xet.Decoder
-	decoded  [32]struct {
+	size      int
+	bytesFrom func(at int) []byte // returns some of the new bytes, until the next call
+	workLeft  int
+	window    []byte
+	keys      [windowLen]uint64
+	// These are for a bundle's frames.
+	decoder xet.Decoder
+	decoded [32]struct {
 		number int
 		bytes  []byte
 	}
 }
 
 var searches pool.Of[search]
+
+func (s *search) end() {
+	s.Index, s.bytesFrom = nil, nil
+	searches.Put(s)
+}
 
 // Match compares the checked frames of a bundle, or of its first chunks, with the files.
 func (x *Index) Match(table bundle.Table, frames []byte) Match {
@@ -75,7 +80,9 @@ func (x *Index) Match(table bundle.Table, frames []byte) Match {
 // MatchBy is Match for frames that are read one by one. It asks for about a tenth of them, and takes nil for zeros.
 func (x *Index) MatchBy(table bundle.Table, frame func(chunk int) []byte) Match {
 	s, size := searches.Get(), table.DecodedOffset(table.Chunks())
-	s.Index, s.table, s.frame, s.size, s.workLeft = x, table, frame, size, size+windowLen
+	defer s.end()
+	s.Index, s.size, s.workLeft = x, size, size+windowLen
+	s.bytesFrom = func(at int) []byte { return s.decodeFrom(table, frame, at) }
 	for i := range s.decoded {
 		s.decoded[i].number = -1
 	}
@@ -87,8 +94,6 @@ func (x *Index) MatchBy(table bundle.Table, frame func(chunk int) []byte) Match 
 	for _, r := range runs {
 		m.Plan, m.PatchLen = x.appendRun(m.Plan, r), m.PatchLen-int((1-r.share)*float64(r.to-r.from))
 	}
-	s.Index, s.table, s.frame = nil, nil, nil
-	searches.Put(s)
 	return m
 }
 
@@ -130,7 +135,7 @@ func (s *search) runs() (runs []run) {
 // bestHit returns the hit in [from, to) that has the earliest chunk, of those that their neighbours make certain.
 func (s *search) bestHit(from, to int) (best hit, found bool) {
 	s.workLeft -= to - from
-	for s.window = s.window[:0]; from+len(s.window) < to; {
+	for s.window = s.window[:0]; from+len(s.window) < min(to+7, s.size); {
 		s.window = append(s.window, s.bytesFrom(from+len(s.window))...)
 	}
 	for _, i := range s.marked(s.window[:min(len(s.window), to-from+7)]) {
@@ -225,16 +230,16 @@ func distance(a, b uint64) int {
 	return bits.OnesCount64(d)
 }
 
-// bytesFrom returns the new bytes from an offset to the end of their chunk.
-func (s *search) bytesFrom(at int) []byte {
-	i := sort.Search(s.table.Chunks(), func(i int) bool { return s.table.DecodedOffset(i+1) > at })
+// decodeFrom returns a bundle's bytes from an offset to the end of their chunk.
+func (s *search) decodeFrom(table bundle.Table, frame func(chunk int) []byte, at int) []byte {
+	i := sort.Search(table.Chunks(), func(i int) bool { return table.DecodedOffset(i+1) > at })
 	d := &s.decoded[i%len(s.decoded)]
 	if d.number != i {
 		var err error
-		if d.bytes, err = s.decoder.Append(d.bytes[:0], s.frame(i)); err != nil || len(d.bytes) != s.table.Entry(i).Len {
-			d.bytes = make([]byte, s.table.Entry(i).Len) // A bit has flipped since the check, which whoever stores the frames will find.
+		if d.bytes, err = s.decoder.Append(d.bytes[:0], frame(i)); err != nil || len(d.bytes) != table.Entry(i).Len {
+			d.bytes = make([]byte, table.Entry(i).Len) // A bit has flipped since the check, which whoever stores the frames will find.
 		}
 		d.number, s.workLeft = i, s.workLeft-len(d.bytes)/8
 	}
-	return d.bytes[at-s.table.DecodedOffset(i):]
+	return d.bytes[at-table.DecodedOffset(i):]
 }

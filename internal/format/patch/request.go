@@ -1,7 +1,7 @@
 // Package patch codes bytes as their difference from other bytes, which are called the base. One coder serves storing,
 // pushing and pulling.
 //
-// A Matcher says which bytes to compare with which, as a Plan, and Choose tests that by a sample. Encode then turns up
+// Package likeness says which bytes to compare with which, as a Plan. Encode then turns up
 // to a few MiB of the plan, a Request, into a block. A block can be decoded without any other. It does not name its
 // base, so the same block can be sent with its base named by file, and stored with its base named by bundle.
 package patch

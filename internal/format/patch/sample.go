@@ -1,7 +1,6 @@
 package patch
 
 import (
-	"errors"
 	"math/bits"
 	"slices"
 )
@@ -16,39 +15,10 @@ const (
 	WorthShare = 0.55
 )
 
-// ErrOtherBase tells Choose that the base of a plan is not what the plan says, so that it goes on to the next.
-var ErrOtherBase = errors.New("the base has other bytes")
-
-// Choose returns the plan whose sample promises the smallest patch, or nil if no patch is worth having. It calls read
-// to fill base and data for the sample of each plan, which is under 1 KiB. base is all zeros to begin with.
-func Choose(plans []Plan, read func(sample Request, base, data []byte) error) (best Plan, _ error) {
-	least := WorthShare
-	for _, p := range plans {
-		sample := p.sample()
-		if len(sample.Bases()) == 0 {
-			continue
-		}
-		base, data := make([]byte, sample.Len()), make([]byte, sample.Len())
-		if err := read(sample, base, data); errors.Is(err, ErrOtherBase) {
-			continue
-		} else if err != nil {
-			return nil, err
-		}
-		// A sample cannot tell near versions apart, so an earlier plan gives way only to a clearly better one.
-		if share := Estimate(sample, base, data); share <= least {
-			best, least = p, share-0.1
-		}
-		if least < 0 {
-			break
-		}
-	}
-	return best, nil
-}
-
 // PartlyWorth reports whether a quarter of a plan's sample promises a patch worth having. So it admits fp32 weights that lie
-// between the two moments of an optimizer. read is as for Choose.
+// between the two moments of an optimizer. read fills base, which is all zeros to begin with, and data.
 func (p Plan) PartlyWorth(read func(sample Request, base, data []byte) error) (bool, error) {
-	sample, worth, at := p.sample(), 0, 0
+	sample, worth, at := p.Sample(), 0, 0
 	base, data := make([]byte, sample.Len()), make([]byte, sample.Len())
 	if len(sample.Bases()) == 0 {
 		return false, nil
@@ -64,8 +34,8 @@ func (p Plan) PartlyWorth(read func(sample Request, base, data []byte) error) (b
 	return 4*worth >= len(data), nil
 }
 
-// sample returns slices that are spread evenly over the plan's segments.
-func (p Plan) sample() (sample Request) {
+// Sample returns slices that are spread evenly over the plan's segments, under 1 KiB in all.
+func (p Plan) Sample() (sample Request) {
 	step := int64(max(Request(p).Len()/sampleSlices, sliceLen))
 	at := (step - sliceLen) / 2
 	for _, s := range p {

@@ -1,7 +1,6 @@
 package patchplan
 
 import (
-	"bytes"
 	"context"
 	"fmt"
 
@@ -11,27 +10,24 @@ import (
 	"granary/internal/catalog/repos/trees"
 	"granary/internal/control/leaderapi"
 	"granary/internal/format/bundle"
-	"granary/internal/format/checkpoint"
+	"granary/internal/format/likeness"
 	"granary/internal/format/pack"
 	"granary/internal/format/patch"
-	"granary/internal/format/safetensors"
 	"granary/internal/format/xet"
 	"granary/internal/gateway/fileread"
 	"granary/internal/gateway/memory"
-	"granary/internal/parallel"
 	"granary/internal/upload"
 )
 
 const (
-	readsAtOnce = 16
-	// These are the memory that planning takes for each byte of a safetensors header, and for each term of a file.
-	memoryPerHeaderByte = 4
-	memoryPerTerm       = 384
+	filesAtOnce, readsAtOnce = 4, 16
+	// memoryPerTerm is what planning takes for each term of a file.
+	memoryPerTerm = 384
 )
 
 // file is a file of weights, new or old.
 type file struct {
-	patch.File
+	likeness.File
 	repo      catalog.RepoID
 	sum       catalog.SHA256
 	record    *files.Located // nil until it is looked up, and if the user cannot read it
@@ -39,11 +35,7 @@ type file struct {
 }
 
 func newFile(repo catalog.RepoID, e trees.TreeEntry) *file {
-	return &file{File: patch.File{ID: fmt.Sprint(repo, "/", e.SHA256), Path: e.Name, Size: e.Size}, repo: repo, sum: e.SHA256}
-}
-
-func (f *file) isSafetensors() bool {
-	return checkpoint.IsSafetensors(f.Path)
+	return &file{File: likeness.File{ID: fmt.Sprint(repo, "/", e.SHA256), Path: e.Name, Size: e.Size}, repo: repo, sum: e.SHA256}
 }
 
 // origins has the repository of each bundle of those bases that are not in the upload's own.
@@ -89,54 +81,6 @@ func (p *Planner) lookUp(ctx context.Context, user catalog.UserID, all []*file) 
 		all = all[len(q.SHA256s):]
 	}
 	return readable, nil
-}
-
-// readTensors lists the tensors of those files that are safetensors. One with a malformed header is left without.
-func (p *Planner) readTensors(ctx context.Context, all []*file) error {
-	readers, sizes := make([]reader, len(all)), make([]int64, len(all))
-	if err := parallel.For(ctx, len(all), readsAtOnce, func(_ context.Context, i int) error {
-		readers[i] = reader{ctx: ctx, files: p.Files, file: all[i]}
-		if start := make([]byte, safetensors.LengthSize); all[i].isSafetensors() && readers[i].fill(start, 0) == nil {
-			sizes[i] = safetensors.HeaderLength(start)
-		}
-		return nil
-	}); err != nil {
-		return err
-	}
-	var total int64
-	for i, size := range sizes {
-		if size < 0 || size > all[i].Size || !memory.CouldHave(ctx, memoryPerHeaderByte*(total+size)) {
-			sizes[i] = 0
-		}
-		total += sizes[i]
-	}
-	if err := memory.Use(ctx, memoryPerHeaderByte*total); err != nil {
-		return err
-	}
-	return parallel.For(ctx, len(all), readsAtOnce, func(_ context.Context, i int) error {
-		if sizes[i] > 0 {
-			all[i].Tensors, _ = safetensors.ReadTensors(readers[i], all[i].Size)
-		}
-		return nil
-	})
-}
-
-// reader is an io.ReaderAt of a file.
-type reader struct {
-	ctx   context.Context
-	files *fileread.Reader
-	file  *file
-}
-
-func (r reader) fill(dst []byte, offset int64) error {
-	return r.files.Read(r.ctx, bytes.NewBuffer(dst[:0]), *r.file.record, offset, int64(len(dst)))
-}
-
-func (r reader) ReadAt(dst []byte, offset int64) (int, error) {
-	if err := r.fill(dst, offset); err != nil {
-		return 0, err
-	}
-	return len(dst), nil
 }
 
 // locate finds where in its bundles a file's bytes are.

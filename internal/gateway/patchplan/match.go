@@ -1,14 +1,20 @@
 package patchplan
 
 import (
+	"bytes"
 	"context"
+	"errors"
 	"slices"
 
 	"granary/internal/catalog"
+	"granary/internal/catalog/files"
 	"granary/internal/control/leaderapi"
+	"granary/internal/format/likeness"
 	"granary/internal/format/pack"
 	"granary/internal/format/patch"
 	"granary/internal/format/xet"
+	"granary/internal/gateway/fileread"
+	"granary/internal/gateway/memory"
 	"granary/internal/parallel"
 	"granary/internal/upload"
 )
@@ -27,94 +33,60 @@ func (m *matching) match(ctx context.Context, added, previous []*file) error {
 	if len(added) == 0 || len(previous) == 0 {
 		return nil
 	}
-	if err := m.readTensors(ctx, added); err != nil {
-		return err
-	}
-	matcher, err := m.matcherFor(ctx, added, previous)
+	previous, err := m.lookUp(ctx, m.to.User, shortlist(added, previous))
 	if err != nil {
 		return err
 	}
-	chosen := make([]patch.Plan, len(added))
-	err = parallel.For(ctx, len(added), readsAtOnce/4, func(ctx context.Context, i int) error {
-		chosen[i] = m.choose(ctx, added[i], matcher.Plans(added[i].File))
-		return nil
+	all := map[string]files.Located{}
+	matcher := &likeness.Matcher{Hub: fileread.Matched{Reader: m.Files, Files: all}}
+	matcher.Read = func(ctx context.Context, stretches patch.Request, into []byte) error {
+		return parallel.For(ctx, len(stretches), readsAtOnce, func(ctx context.Context, i int) error {
+			s, at := stretches[i], stretches[:i].Len()
+			return m.Files.Read(ctx, bytes.NewBuffer(into[at:at]), all[s.Base], s.BaseOffset, int64(s.Len))
+		})
+	}
+	for _, f := range previous {
+		matcher.Bases, m.bases[f.ID], all[f.ID] = append(matcher.Bases, f.File), f, *f.record
+	}
+	for _, f := range added {
+		matcher.Size, all[f.ID] = matcher.Size+f.Size, *f.record
+	}
+	chosen := make([]likeness.Result, len(added))
+	err = parallel.For(ctx, len(added), filesAtOnce, func(ctx context.Context, i int) (err error) {
+		if chosen[i], err = matcher.Plan(ctx, added[i].File); errors.Is(err, memory.ErrBusy) {
+			return err
+		}
+		return ctx.Err() // A file that the hosts cannot give now must not cost the others their patches.
 	})
 	for i := 0; i < len(added) && err == nil; i++ {
-		err = m.adopt(ctx, added[i], chosen[i])
+		err = m.adopt(ctx, added[i], chosen[i].Plan)
 	}
 	return err
 }
 
-// matcherFor opens those of the old files that the new ones may be versions of.
-func (m *matching) matcherFor(ctx context.Context, added, old []*file) (*patch.Matcher, error) {
-	old, err := m.lookUp(ctx, m.to.User, shortlist(added, old))
-	if err == nil && slices.ContainsFunc(added, (*file).isSafetensors) {
-		err = m.readTensors(ctx, old)
-	}
-	for _, f := range old {
-		m.bases[f.ID] = f
-	}
-	return matcherOf(old), err
-}
-
 // shortlist picks the old files that are worth opening: those whose path and size are most like a new file's, and the newest
-// safetensors of each repository, in case the tensors have been dealt into files differently.
+// of each repository, in case the tensors have been dealt into files differently.
 func shortlist(added, old []*file) []*file {
 	const leastNewest = 8
-	byPath, picked := matcherOf(old), map[string]bool{}
+	byPath, picked := &likeness.Matcher{}, map[string]bool{}
+	for _, f := range old {
+		byPath.Bases = append(byPath.Bases, f.File)
+	}
 	var size int64
 	for _, f := range added {
 		size += f.Size
-		plans := byPath.Plans(f.File)
-		if len(f.Tensors) > 0 {
-			plans = plans[:min(len(plans), 1)]
-		}
-		for _, plan := range plans {
-			for _, id := range patch.Request(plan).Bases() {
-				picked[id] = true
-			}
+		for _, base := range byPath.Likeliest(f.File) {
+			picked[base.ID] = true
 		}
 	}
 	count, taken := map[catalog.RepoID]int{}, map[catalog.RepoID]int64{}
 	return slices.DeleteFunc(old, func(f *file) bool {
-		if f.isSafetensors() && (count[f.repo] < leastNewest || taken[f.repo] < 2*size) {
+		if count[f.repo] < leastNewest || taken[f.repo] < 2*size {
 			count[f.repo]++
 			taken[f.repo] += f.Size
 			return false
 		}
 		return !picked[f.ID]
-	})
-}
-
-func matcherOf(old []*file) *patch.Matcher {
-	bases := make([]patch.File, len(old))
-	for i, f := range old {
-		bases[i] = f.File
-	}
-	return patch.NewMatcher(bases)
-}
-
-// choose picks one of a file's plans by a sample. If none is good for the whole file it takes the likeliest, since the stager
-// samples each bundle, and a file may have weights beside an optimizer's moments.
-func (m *matching) choose(ctx context.Context, f *file, plans []patch.Plan) patch.Plan {
-	if len(plans) == 0 {
-		return nil
-	} else if len(plans) > 1 {
-		best, _ := patch.Choose(plans, func(sample patch.Request, base, data []byte) error { return m.readSample(ctx, f, sample, base, data) })
-		if best != nil {
-			return best
-		}
-	}
-	return plans[0]
-}
-
-func (m *matching) readSample(ctx context.Context, f *file, sample patch.Request, base, data []byte) error {
-	return parallel.For(ctx, len(sample), readsAtOnce, func(ctx context.Context, i int) error {
-		s, at := sample[i], sample[:i].Len()
-		if s.Base != "" && (reader{ctx, m.Files, m.bases[s.Base]}).fill(base[at:at+s.Len], s.BaseOffset) != nil {
-			return patch.ErrOtherBase
-		}
-		return reader{ctx, m.Files, f}.fill(data[at:at+s.Len], s.Offset)
 	})
 }
 

@@ -4,8 +4,8 @@
 // (previous.go). If it resembles them, it goes once to the stager that keeps its base, and only its patch is staged (arriving.go).
 // So does one that comes as patches (forward.go). If a client would have to wait for hosts, the patch is made after it has its answer (later.go).
 //
-// Whatever stays plain is looked at again in the background (history.go). By then the files' paths and tensors are known,
-// and are matched by their names (match.go).
+// Whatever stays plain is looked at again in the background (history.go). By then whole files are known, and both versions can be
+// read (match.go).
 package patchplan
 
 import (

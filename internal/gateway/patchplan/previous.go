@@ -17,7 +17,6 @@ import (
 	"granary/internal/catalog/repos/trees"
 	"granary/internal/format/checkpoint"
 	"granary/internal/format/gitobj"
-	"granary/internal/format/patch"
 	"granary/internal/upload"
 )
 
@@ -39,8 +38,9 @@ var (
 	thorough = effort{files: 4096, listings: 1024}
 )
 
+// isWeights goes by size alone. Whether a file resembles another is for its bytes to show.
 func isWeights(e trees.TreeEntry) bool {
-	return e.Kind.InBundles() && e.Size >= leastSize && patch.HoldsTensors(e.Name)
+	return e.Kind.InBundles() && e.Size >= leastSize
 }
 
 // previous lists the files for an index, the newest first. The nearest are the latest weights of the target's revision. If that has
@@ -101,14 +101,15 @@ func (p *Planner) weightsOfSources(ctx context.Context, to upload.Target) (found
 	return found
 }
 
-// weightsUpTo lists the weights of a commit, or else of its nearest ancestor that has any.
+// weightsUpTo lists the weights of a commit, and those of an ancestor that is much larger, of which only a tokenizer may be left.
 func (p *Planner) weightsUpTo(ctx context.Context, repo catalog.RepoID, commit gitobj.Oid, most effort) (found []*file, _ error) {
 	history, err := remote.Forever(ctx, p.Cluster, browsing.History{Repo: repo, From: commit, Limit: commitsBack})
 	var searched int64 // an ancestor that is no larger than a tree without weights is taken to have none either
 	for _, c := range history {
-		if len(found) == 0 && err == nil && c.Size >= searched+leastSize {
-			found, err = p.weightsIn(ctx, repo, c.Root, most)
-			searched = c.Size
+		if err == nil && c.Size >= searched+leastSize && (len(found) == 0 || c.Size > 4*searched && len(found) < most.files) {
+			var more []*file
+			more, err = p.weightsIn(ctx, repo, c.Root, most)
+			found, searched = append(found, more...), c.Size
 		}
 	}
 	return found, err

@@ -10,7 +10,6 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
-	"runtime"
 	"slices"
 	"strconv"
 	"strings"
@@ -18,6 +17,7 @@ import (
 
 	"granary/internal/catalog"
 	"granary/internal/catalog/files"
+	"granary/internal/catalog/repos"
 	"granary/internal/catalog/repos/trees"
 	"granary/internal/fair"
 	"granary/internal/format/patch"
@@ -49,7 +49,6 @@ var errPatchBusy = &api.Error{Status: http.StatusServiceUnavailable, RetryAfter:
 // patcher makes plans and pieces, and caches them.
 type patcher struct {
 	reader  *fileread.Reader
-	cores   *fair.Pool
 	cached  *answers.Cache
 	signing *rpc.Signing
 	pushed  *pushedblocks.Store
@@ -57,8 +56,7 @@ type patcher struct {
 }
 
 func newPatcher(reader *fileread.Reader, cacheSize int) *patcher {
-	// One user can have half of a pool, which is three quarters of the cores.
-	return &patcher{reader: reader, cores: fair.NewPool(int64(max(3*runtime.GOMAXPROCS(0)/2, 2))), cached: answers.New(cacheSize)}
+	return &patcher{reader: reader, cached: answers.New(cacheSize)}
 }
 
 // ServePatches adds the routes of patches.
@@ -83,7 +81,7 @@ func (p *patcher) signers() (keys []ed25519.PublicKey) {
 // namedFile is a file that the caller has named and may read.
 type namedFile struct {
 	files.Located
-	path, layout string
+	path string
 }
 
 // plans answers a pullpatch.Ask. A held file that the caller may not read is treated like one that the hub lacks.
@@ -123,8 +121,9 @@ func (c *call) answer(ask pullpatch.Ask) error {
 	held.all = slices.DeleteFunc(found, func(f namedFile) bool { return f.Size == 0 })
 	for _, f := range held.all {
 		held.sizes[f.SHA256.String()] = f.Size
-		fmt.Fprintf(heldID, "%s %q %q\n", f.SHA256, f.path, f.layout)
+		fmt.Fprintf(heldID, "%s %q\n", f.SHA256, f.path)
 	}
+	held.matcher = c.patches.matcherOf(held.user, wanted, held.all, c.repo.Type == repos.Dataset)
 	how := c.planning()
 	from := fmt.Sprintf("%x", heldID.Sum(nil))
 	bodies, err := c.planEach(wanted, slices.Concat(wanted, held.all), how, func(ctx context.Context, f namedFile) ([]byte, error) {
@@ -184,7 +183,7 @@ func (c *call) findAll(names []pullpatch.File, find func(catalog.SHA256) (files.
 		if err != nil {
 			return err
 		}
-		found[i] = namedFile{f, names[i].Path, names[i].Layout}
+		found[i] = namedFile{f, names[i].Path}
 		return memory.Use(ctx, dedup.RecordMemory(f))
 	})
 }

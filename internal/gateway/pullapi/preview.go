@@ -17,7 +17,6 @@ import (
 	"granary/internal/client/hubapi"
 	"granary/internal/clock"
 	"granary/internal/format/fnmatch"
-	"granary/internal/format/patch"
 	"granary/internal/format/pullpatch"
 	"granary/internal/format/recipe"
 	"granary/internal/gateway/api"
@@ -105,7 +104,7 @@ func (c *call) addPlans(p *pullpatch.Preview, wish pullpatch.Wish, how planning,
 	}
 	included, excluded := fnmatch.Any(wish.Include), fnmatch.Any(wish.Exclude)
 	listed = slices.DeleteFunc(listed, func(f hubapi.File) bool {
-		return !patch.HoldsTensors(f.Path) || recipe.MayLack(f.Path, f.Size) || len(wish.Include) > 0 && !included(f.Path) || excluded(f.Path)
+		return recipe.MayLack(f.Path, f.Size) || len(wish.Include) > 0 && !included(f.Path) || excluded(f.Path)
 	})
 	slices.SortStableFunc(listed, func(a, b hubapi.File) int { return cmp.Compare(b.Written, a.Written) })
 	var names []pullpatch.File

@@ -3,7 +3,6 @@ package patching
 import (
 	"cmp"
 	"context"
-	"os"
 	"path"
 	"slices"
 	"sync"
@@ -11,9 +10,9 @@ import (
 	"granary/internal/client/hubapi"
 	"granary/internal/client/pull/assemble"
 	"granary/internal/client/pull/folder"
-	"granary/internal/format/patch"
+	"granary/internal/format/checkpoint"
+	"granary/internal/format/likeness"
 	"granary/internal/format/pullpatch"
-	"granary/internal/format/safetensors"
 	"granary/internal/parallel"
 )
 
@@ -48,7 +47,7 @@ type namedBase struct {
 func Ask(ctx context.Context, hub Hub, unasked pullpatch.Unasked, steps int, files []*assemble.File, local func() []folder.Base, localDir string) *Plans {
 	p := &Plans{hub: hub}
 	files = slices.DeleteFunc(slices.Clone(files), func(f *assemble.File) bool {
-		return !patch.HoldsTensors(f.Name) || f.InPlace.Load() || f.Size < folder.MinBaseSize
+		return f.InPlace.Load() || f.Size < folder.MinBaseSize
 	})
 	if len(files) == 0 {
 		return p
@@ -109,13 +108,13 @@ func namesakes(local []namedBase, files []*assemble.File) []namedBase {
 
 func (p *Plans) ask(ctx context.Context, b *batch, local []namedBase, steps int) (pullpatch.Answer, error) {
 	b.bases = bases{}
-	ask := pullpatch.Ask{Held: weightFiles(local, b.bases)}
-	if len(ask.Held) == 0 {
-		return pullpatch.Answer{}, nil
-	}
+	var ask pullpatch.Ask
 	var sizes []int64
 	for _, f := range b.files {
 		ask.Wanted, sizes = append(ask.Wanted, pullpatch.File{SHA256: f.SHA256, Path: f.Name}), append(sizes, f.Size)
+	}
+	if ask.Held = weightFiles(ctx, local, sizes, b.bases); len(ask.Held) == 0 {
+		return pullpatch.Answer{}, nil
 	}
 	return p.hub.Plans(ctx, ask, sizes, steps)
 }
@@ -147,11 +146,11 @@ func (p *Plans) CoverAll() bool {
 	})
 }
 
-// weightFiles chooses the local files to name to the hub, and adds them to paths.
+// weightFiles chooses the local files to name to the hub for files of the wanted sizes, and adds them to paths.
 //
 // The files of one version were written in an order that differs from server to server. They are sorted by path here, so
 // that a whole fleet asks the same question and the hub answers it once.
-func weightFiles(local []namedBase, paths bases) (held []pullpatch.File) {
+func weightFiles(ctx context.Context, local []namedBase, wanted []int64, paths bases) (held []pullpatch.File) {
 	versions := map[string]int{}
 	sorted, inVersion := 0, map[string]bool{}
 	endVersion := func() {
@@ -168,11 +167,11 @@ func weightFiles(local []namedBase, paths bases) (held []pullpatch.File) {
 		if len(held) == pullpatch.MaxFiles || !hubapi.IsHash(b.ETag) || b.Size < folder.MinBaseSize || versions[place] == versionsNamed {
 			continue
 		}
-		f := pullpatch.File{SHA256: b.ETag, Path: name, Layout: layoutOf(b)}
-		if f.Layout == "" && !patch.HoldsTensors(name) {
+		if !slices.Contains(wanted, b.Size) && isCompressed(ctx, b) {
 			continue
 		}
-		role := cmp.Or(f.Layout, path.Base(name))
+		f := pullpatch.File{SHA256: b.ETag, Path: name}
+		_, role := checkpoint.SplitStep(name)
 		if inVersion[role] {
 			endVersion()
 		}
@@ -183,13 +182,8 @@ func weightFiles(local []namedBase, paths bases) (held []pullpatch.File) {
 	return held
 }
 
-// layoutOf returns nothing for a file that cannot be read as safetensors.
-func layoutOf(b folder.Base) string {
-	src, err := os.Open(b.Path)
-	if err != nil {
-		return ""
-	}
-	defer src.Close()
-	tensors, _ := safetensors.ReadTensors(src, b.Size)
-	return pullpatch.LayoutOf(tensors)
+// isCompressed is true of the files of most datasets. The hub need not compare those with anything.
+func isCompressed(ctx context.Context, b folder.Base) bool {
+	found, _ := (&likeness.Matcher{Read: likeness.ReadFiles}).Plan(ctx, likeness.File{ID: b.Path, Size: b.Size})
+	return found.IsCompressed
 }

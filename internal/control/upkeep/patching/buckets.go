@@ -11,7 +11,6 @@ import (
 	"granary/internal/catalog"
 	"granary/internal/catalog/repos/buckets"
 	"granary/internal/catalog/repos/trees"
-	"granary/internal/format/patch"
 )
 
 const (
@@ -46,7 +45,6 @@ func (b *bucketHistory) read(v *catalog.View, seq uint64) {
 	}
 	for e := range buckets.LargeFiles(v, b.repo) {
 		switch {
-		case !patch.HoldsTensors(e.Name):
 		case e.Seq <= seq:
 			earlier = append(earlier, e)
 		default:

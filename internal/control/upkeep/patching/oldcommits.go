@@ -18,12 +18,14 @@ import (
 	"granary/internal/control/leaderapi"
 	"granary/internal/format/checkpoint"
 	"granary/internal/format/gitobj"
-	"granary/internal/format/patch"
 	"granary/internal/format/xet"
 )
 
 // ancestorsSearched bounds the search for the previous version. Retention may have taken all the versions in between.
 const ancestorsSearched = 1024
+
+// leastPatched is the size of the smallest file that may be weights. Whether it resembles another is for its bytes to show.
+const leastPatched = 256 << 10
 
 // version is a commit, or a bucket's batch.
 type version struct {
@@ -166,7 +168,7 @@ func isOwn(v *catalog.View, repo catalog.RepoID, author string, b storage.Bundle
 func addedWeights(v *catalog.View, repo catalog.RepoID, commit gitobj.Oid) (added []trees.TreeEntry) {
 	changes, _ := browsing.Diff{Repo: repo, Commit: commit}.Run(v) // a commit that is gone has added nothing
 	for _, c := range changes {
-		if c.New.Kind.InBundles() && patch.HoldsTensors(c.Path) && files.IsCommitted(v, repo, c.New.SHA256) {
+		if c.New.Kind.InBundles() && c.New.Size >= leastPatched && files.IsCommitted(v, repo, c.New.SHA256) {
 			c.New.Name = c.Path
 			added = append(added, c.New)
 		}
