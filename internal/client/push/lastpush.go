@@ -13,7 +13,6 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
-	"slices"
 
 	"golang.org/x/sys/unix"
 
@@ -35,6 +34,7 @@ type note []notedFile
 type notedFile struct {
 	Path, Local, SHA256 string
 	Stamp               stamp
+	Among               int64 // the size of all the weights of its push
 }
 
 const noteName = "last.json"
@@ -96,12 +96,9 @@ func (p *Pusher) remember(ctx context.Context, weights []*file) error {
 	for _, f := range weights {
 		wanted[nameFor(f.path)] = p.KeepBase
 	}
-	others := slices.DeleteFunc(earlier.files(), func(f *file) bool {
-		_, replaced := wanted[nameFor(f.path)]
-		return replaced || f.stamp() != last[f.local].Stamp
-	})
-	if dwarfs(sizeOf(others), sizeOf(weights)) {
-		for _, f := range others {
+	size := sizeOf(weights)
+	for _, f := range earlier.files() {
+		if _, replaced := wanted[nameFor(f.path)]; !replaced && dwarfs(max(last[f.local].Among, f.size()), size) && f.stamp() == last[f.local].Stamp {
 			next, wanted[nameFor(f.path)] = append(next, last[f.local]), true
 		}
 	}
@@ -115,11 +112,11 @@ func (p *Pusher) remember(ctx context.Context, weights []*file) error {
 		f := *weights[i]
 		if p.KeepBase {
 			f.local = filepath.Join(dir, nameFor(f.path))
-			if unix.Stat(f.local, &f.listed) != nil || last[f.local] != f.noted() {
+			if unix.Stat(f.local, &f.listed) != nil || last[f.local] != f.noted(last[f.local].Among) {
 				err = errors.Join(copyOver(f.local, weights[i].local), unix.Stat(f.local, &f.listed))
 			}
 		}
-		next[i] = f.noted()
+		next[i] = f.noted(size)
 		return err
 	})
 	if err != nil {
@@ -131,7 +128,9 @@ func (p *Pusher) remember(ctx context.Context, weights []*file) error {
 // dwarfs reports whether earlier files are too large to be a version of the pushed ones, as a model's are beside an adapter or a plot.
 func dwarfs(earlier, pushed int64) bool { return earlier > 2*pushed }
 
-func (f *file) noted() notedFile { return notedFile{f.path, f.local, f.sha256, f.stamp()} }
+func (f *file) noted(among int64) notedFile {
+	return notedFile{f.path, f.local, f.sha256, f.stamp(), among}
+}
 
 // copyOver writes into the pages that an earlier copy has, which costs less than new ones. The kernel shares the blocks
 // where the file system can.

@@ -7,12 +7,9 @@ package pullpatch
 
 import (
 	"crypto/ed25519"
-	"crypto/sha256"
-	"fmt"
 	"slices"
 
 	"granary/internal/format/patch"
-	"granary/internal/format/safetensors"
 )
 
 const (
@@ -35,20 +32,6 @@ type Ask struct {
 type File struct {
 	SHA256 string `json:"sha256"`
 	Path   string `json:"path"` // in its repository
-	// Layout is LayoutOf a held safetensors file. It spares the hub reading the headers of old versions.
-	Layout string `json:"layout,omitempty"`
-}
-
-// LayoutOf returns a name that files share if they have the same tensors at the same offsets. It is empty for no tensors.
-func LayoutOf(tensors []safetensors.Tensor) string {
-	if len(tensors) == 0 {
-		return ""
-	}
-	sum := sha256.New()
-	for _, t := range tensors {
-		fmt.Fprintf(sum, "%q %d %d\n", t.Identity, t.From, t.To)
-	}
-	return fmt.Sprintf("%x", sum.Sum(nil)[:12])
 }
 
 // Answer answers an Ask. Its short form has only the signers and the plans, which have no Earlier and no piece of more than

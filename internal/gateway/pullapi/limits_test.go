@@ -1,8 +1,7 @@
 package pullapi
 
 import (
-	"encoding/binary"
-	"fmt"
+	"bytes"
 	"strings"
 	"testing"
 	"time"
@@ -25,22 +24,18 @@ func TestARequestForPlansWithALongPathIsRefused(t *testing.T) {
 	}
 }
 
-func TestTheNamesOfHeldTensorsAreReserved(t *testing.T) {
+func TestTheMemoryOfASearchIsReserved(t *testing.T) {
 	r := ingesttest.New(t)
-	header := fmt.Sprintf(`{%q: {"dtype": "U8", "shape": [8], "data_offsets": [0, 8]}}`, strings.Repeat("n", 500_000))
-	file := append(binary.LittleEndian.AppendUint64(nil, uint64(len(header))), header+"12345678"...)
-	held, p := r.Push(r.User("alice"), file), newPatcher(r.Reader, 1<<20)
+	user, p := r.User("alice"), newPatcher(r.Reader, 1<<20)
 	p.stagers = catchup.NewClient(r.Cluster)
-	const budget = 32 << 20
-	ctx, account := memory.Open(t.Context(), memory.NewBudget(budget), time.Second)
-	defer account.Close()
-	memory.Identify(ctx, uint64(1))
-	for kept := 0; kept <= budget; kept += len(header) {
-		if _, err := p.tensors(ctx, 1, held); err != nil && kept == 0 {
-			t.Fatal(err)
-		} else if err != nil {
-			return
+	held := []namedFile{{Located: r.Push(user, bytes.Repeat([]byte("old weights"), 1<<16))}}
+	wanted := []namedFile{{Located: r.Push(user, bytes.Repeat([]byte("new ones"), 1<<16))}}
+	for budget, fits := range map[int64]bool{4 << 20: false, 64 << 20: true} {
+		ctx, account := memory.Open(t.Context(), memory.NewBudget(budget), time.Second)
+		memory.Identify(ctx, uint64(1))
+		if _, err := p.matcherOf(1, wanted, held, false).Plan(ctx, wanted[0].described()); (err == nil) != fits {
+			t.Errorf("a search in %d bytes of memory: %v", budget, err)
 		}
+		account.Close()
 	}
-	t.Error("one request keeps more names than the gateway has memory for")
 }
