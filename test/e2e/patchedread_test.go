@@ -51,10 +51,14 @@ func stagePatch(t *testing.T, c *cluster.Cluster, size int64) stagedPatch {
 	upload := func(name string, cp *checkpoint.Checkpoint, flag string) files.Located {
 		dir := t.TempDir()
 		must(t, cp.Write(dir, nil))
-		if cp == base { // Under a name of weights, the hub would take the other file for a fork of it, and patch that itself.
+		client := c.Client(cluster.Current)
+		if cp == base {
 			must(t, os.Rename(filepath.Join(dir, cp.Files[0].Name), filepath.Join(dir, baseName)))
+		} else { // If its sender could read the base, the hub would take the file for a fork of that, and patch it itself.
+			must(t, errOf(client.Python("import huggingface_hub, sys; huggingface_hub.create_repo(sys.argv[1])", name)))
+			client.Token = granary(t, c, "token", "create", "admin", "--scope", name)
 		}
-		must(t, errOf(c.Client(cluster.Current).HF("upload", name, dir, ".", flag)))
+		must(t, errOf(client.HF("upload", name, dir, ".", flag)))
 		repo, err := remote.Read(t.Context(), p.catalog, repos.GetRepo{Type: repos.Model, Name: name})
 		must(t, err)
 		sum, _ := api.ParseSHA256(cp.Files[0].SHA256())
