@@ -89,12 +89,7 @@ func (p *Pusher) findBases(ctx context.Context, pushing []*file) *bases {
 	earlier = slices.DeleteFunc(patchable(earlier), func(f *file) bool { return pushed[f.stamp()] && f.sha256 == "" })
 	slices.SortStableFunc(earlier, newestFirst)
 
-	var said sync.Once
-	b := &bases{ctx: ctx, known: known, refused: func(why error) {
-		said.Do(func() {
-			p.Say(fmt.Sprintf("Some bytes are sent in full, since the hub could not use their patches (%v).", why))
-		})
-	}}
+	b := &bases{ctx: ctx, known: known, refused: p.sayRefusedOnce()}
 	b.hasEarlier.Store(slices.ContainsFunc(earlier, func(f *file) bool { return !pushed[f.stamp()] && !dwarfs(f.size(), size) }))
 	b.versions = []func() version{
 		sync.OnceValue(func() version { return newVersion(earlier, size) }),

@@ -21,6 +21,7 @@ type run struct {
 	body    []byte
 	release func()        // gives back the memory of body
 	request patch.Request // what body is a patch for, if it is one
+	isAlike bool          // its base is of use
 }
 
 // origin is a place in a file that is being uploaded.

@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"granary/internal/format/likeness"
 	"granary/internal/format/patch"
 	"granary/internal/format/pushed"
 	"granary/internal/format/xet"
@@ -73,6 +74,7 @@ func (r *run) encodePatch() {
 		clear(base)
 	}
 	w.coded = patch.Encode(w.coded[:0], r.request, base, r.data)
+	r.isAlike = float64(len(w.coded)) <= patch.WorthShare*float64(len(base)) || likeness.PartlyAlike(r.data, base)
 	r.body, r.release = slices.Clone(w.coded), func() {}
 }
 
@@ -84,13 +86,19 @@ func (b *Base) endsAsBase(block []byte, offset int64) bool {
 	return b.Read.Fill(base, b.Plan.Within(end-int64(len(base)), end)) == nil && bytes.HasSuffix(block, base)
 }
 
-// areWorthSending is false for the patches of tensors that were replaced. The hub would read their base, and then store them plain.
+// densest is the share of its data above which a patch saves too little beside the plain frames. It admits a training state.
+const densest = 0.8
+
+// areWorthSending is false for the patches of tensors that were replaced. The hub would read their base for nothing.
 func areWorthSending(patches []*run) bool {
-	var coded, size int
+	var coded, alike, size int
 	for _, r := range patches {
 		coded, size = coded+len(r.body), size+r.request.Len()
+		if r.isAlike {
+			alike += r.request.Len()
+		}
 	}
-	return float64(coded) <= patch.WorthShare*float64(size)
+	return float64(coded) <= densest*float64(size) && 4*alike >= size
 }
 
 // sendPatched sends a bundle whose runs are patches. If they gain little, or the hub cannot use them, it sends the bundle plain.

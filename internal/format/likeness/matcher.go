@@ -183,6 +183,18 @@ func compareProbes(places []int64, data, base []byte) (share float64, unlike []i
 	return float64(all.near) / float64(all.far+1), unlike
 }
 
+// PartlyAlike reports whether a quarter of some bytes, by a sample, resemble those at the same offsets of their base.
+func PartlyAlike(data, base []byte) bool {
+	alike := 0
+	for i := range leastProbes {
+		at := i * len(data) / leastProbes
+		if distancesOf(data[at:min(at+probeLen, len(data))], base[at:]).gain() > 0 {
+			alike++
+		}
+	}
+	return 4*alike >= leastProbes
+}
+
 // distances are those of some bytes from their base, and from unrelated bytes of the same sort.
 type distances struct{ near, far int }
 

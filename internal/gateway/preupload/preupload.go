@@ -11,6 +11,7 @@ import (
 	"bytes"
 	"context"
 	"slices"
+	"strings"
 	"time"
 
 	"granary/internal/catalog"
@@ -33,7 +34,21 @@ func (f File) isLarge(byRule bool) bool {
 	if f.Size == 0 || repowrite.MustBeRegular(f.Path, f.Size) {
 		return false
 	}
-	return byRule || f.Size > maxText || bytes.IndexByte(f.Sample, 0) >= 0
+	return byRule || f.Size > maxText || bytes.IndexByte(f.Sample, 0) >= 0 || f.Size >= leastPatched && hasManyControls(f.Sample)
+}
+
+// leastPatched is the size from which a large file can travel as a patch.
+const leastPatched = 64 << 10
+
+// hasManyControls is true of raw weights, as Zarr keeps them. A third of those have no NUL in their sample.
+func hasManyControls(sample []byte) bool {
+	n := 0
+	for _, b := range sample {
+		if b < ' ' && !strings.ContainsRune("\a\b\t\n\v\f\r\x1b", rune(b)) {
+			n++
+		}
+	}
+	return 64*n > len(sample)
 }
 
 // File is a file that the client means to commit.

@@ -76,3 +76,15 @@ func TestGitReadsAddedRulesAsMeant(t *testing.T) {
 		}
 	}
 }
+
+func TestRawWeightsAreLargeWithoutANul(t *testing.T) {
+	weights := make([]byte, 512)
+	for i := range weights {
+		weights[i] = []byte{byte(1 + i*37%255), 0x3c}[i%2]
+	}
+	for sample, want := range map[string]bool{string(weights): true, strings.Repeat("\x1b[1mcaf\xe9\x1b[0m\t\r\n", 30): false} {
+		if (File{Path: "c/0/0", Size: leastPatched, Sample: []byte(sample)}).isLarge(false) != want {
+			t.Errorf("a file that starts with %.20q is large: %v", sample, !want)
+		}
+	}
+}

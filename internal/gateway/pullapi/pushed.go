@@ -69,7 +69,7 @@ func (p *patcher) planAsPushed(ctx context.Context, how planning, target files.L
 			used += more
 		}
 		return err
-	}); err != nil || 2*covered <= target.Size || 2*coded > covered {
+	}); err != nil || 2*covered <= target.Size || 10*coded > 9*covered {
 		return pullpatch.Plan{}, 0, err
 	}
 	bridge(target.Size)

@@ -18,6 +18,8 @@ import (
 
 const (
 	batchesAtOnce = 4
+	// leastPatched is the size of the smallest file that is worth a patch.
+	leastPatched = 64 << 10
 	// versionsNamed is how many versions of one path the hub is told of. The newest is not enough, since it may be purged.
 	versionsNamed = 3
 )
@@ -47,7 +49,7 @@ type namedBase struct {
 func Ask(ctx context.Context, hub Hub, unasked pullpatch.Unasked, steps int, files []*assemble.File, local func() []folder.Base, localDir string) *Plans {
 	p := &Plans{hub: hub}
 	files = slices.DeleteFunc(slices.Clone(files), func(f *assemble.File) bool {
-		return f.InPlace.Load() || f.Size < folder.MinBaseSize
+		return f.InPlace.Load() || f.Size < leastPatched
 	})
 	if len(files) == 0 {
 		return p
@@ -164,7 +166,7 @@ func weightFiles(ctx context.Context, local []namedBase, wanted []int64, paths b
 			endVersion()
 		}
 		place := path.Dir(b.Path) + " " + name
-		if len(held) == pullpatch.MaxFiles || !hubapi.IsHash(b.ETag) || b.Size < folder.MinBaseSize || versions[place] == versionsNamed {
+		if len(held) == pullpatch.MaxFiles || !hubapi.IsHash(b.ETag) || b.Size < leastPatched || versions[place] == versionsNamed {
 			continue
 		}
 		if !slices.Contains(wanted, b.Size) && isCompressed(ctx, b) {
