@@ -207,7 +207,7 @@ func (s *Set) Patching() *Patching {
 func (f *file) needsPatch(r Range) bool {
 	return slices.ContainsFunc(f.placesIn(r), func(place recipe.Place) bool {
 		p := f.parts[place.Part]
-		return 2*p.lacking() > max(p.span.Runs.Len(), minPatched)
+		return 2*p.lacking() > max(p.span.Runs.Len(), minPatched) || p.lacking() == p.span.Runs.Len()
 	})
 }
 
