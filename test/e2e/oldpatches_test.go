@@ -13,18 +13,23 @@ import (
 	"granary/test/cluster"
 )
 
-// pushPlain commits versions that are stored plain, as an earlier release would have. It uploads them under a name that is not
-// one of weights, and then renames one after another.
+// uploadPlain puts a file on a branch of its own. While main has no weights, the hub has nothing to compare it with.
+func (c storing) uploadPlain(branch string, content []byte) {
+	c.call(fmt.Sprintf(`api.create_repo(repo, exist_ok=True)
+api.create_branch(repo, branch=%[1]q)
+api.upload_folder(repo_id=repo, folder_path=%[2]q, revision=%[1]q)`, branch, contents{"plain": content}.inFolder(c.t)))
+}
+
+// pushPlain commits versions that are stored plain, as an earlier release would have. It uploads them apart, and then copies one
+// after another to main.
 func (c storing) pushPlain(all ...master) (versions []contents, commits []string) {
 	for i, w := range all {
 		versions = append(versions, w.saved(c.t, 1))
-		contents{"unnamed": versions[i][onlyShard]}.publish(c.t, c.Cluster, repo)
+		c.uploadPlain(fmt.Sprint("v", i), versions[i][onlyShard])
 	}
 	return versions, strings.Fields(c.call(fmt.Sprintf(`from huggingface_hub import CommitOperationCopy
-uploads = api.list_repo_commits(repo)[:%d]
-api.delete_file("unnamed", repo)
-for upload in reversed(uploads):
-    print(api.create_commit(repo, [CommitOperationCopy("unnamed", %q, upload.commit_id)], commit_message="rename").oid)`, len(all), onlyShard)))
+for i in range(%d):
+    print(api.create_commit(repo, [CommitOperationCopy("plain", %q, f"v{i}")], commit_message="copy").oid)`, len(all), onlyShard)))
 }
 
 func TestEarlierVersionsAreRecodedAndOutliveTheirBase(t *testing.T) {
@@ -95,12 +100,10 @@ func TestWeightsBesideMomentsArePatchedWithinACommitAndAsTheyArrive(t *testing.T
 	c, w := startStoring(t), newMaster(1, 1)
 	// Two steps come plain, and then get their names in one commit, as after a squash.
 	all := w.state(9).with(w.moved(2, 2e-6).state(10))
-	for _, name := range []string{"step-9/state.pt", "step-10/state.pt"} {
-		contents{"unnamed": all[name]}.publish(t, c.Cluster, repo)
-	}
+	c.uploadPlain("first", all["step-9/state.pt"])
+	c.uploadPlain("last", all["step-10/state.pt"])
 	c.call(`from huggingface_hub import CommitOperationCopy as Copy
-last, first = api.list_repo_commits(repo)[:2]
-api.create_commit(repo, [Copy("unnamed", "step-9/state.pt", first.commit_id), Copy("unnamed", "step-10/state.pt", last.commit_id)], commit_message="name")`)
+api.create_commit(repo, [Copy("plain", "step-9/state.pt", "first"), Copy("plain", "step-10/state.pt", "last")], commit_message="name")`)
 	await(t, c.Cluster, cluster.Whole)
 	granary(t, c.Cluster, "gc")
 	eventually(t, "the later step is a patch", func() bool {
