@@ -20,6 +20,8 @@ const (
 	leastProbes, mostProbes = 16, 128
 	// mostCandidates is how many bases are tried by their offsets for one file.
 	mostCandidates = 3
+	// searchesAtOnce bounds the memory of one Matcher on the hub.
+	searchesAtOnce = 4
 )
 
 // File is a file of a checkpoint.
@@ -45,6 +47,7 @@ type Matcher struct {
 	sizes               map[string]int64
 	all                 sampled // the index of all the bases
 	indexErr            error
+	searching           chan struct{} // has an element for each search on the hub
 }
 
 // Hub has what a Matcher needs of the hub to search its files.
@@ -62,6 +65,8 @@ type Result struct {
 	Plan patch.Plan
 	// IsCompressed says that its bytes look random, so that another version will hardly resemble it.
 	IsCompressed bool
+	// IsUnsure says that the file or one of its likeliest bases could not be read, so another try may find more.
+	IsUnsure bool
 }
 
 // Plan matches one file. Bytes that cannot be read resemble nothing, so the result is of use even with an error.
@@ -73,7 +78,7 @@ func (m *Matcher) Plan(ctx context.Context, f File) (Result, error) {
 	places := w.places()
 	data := w.probes(places, pairing{base: f.ID})
 	if w.err != nil {
-		return Result{}, w.err
+		return Result{IsUnsure: true}, w.err
 	}
 	r := Result{IsCompressed: looksRandom(data)}
 	best, least, unlike := pairing{}, 1.0, places
@@ -89,6 +94,7 @@ func (m *Matcher) Plan(ctx context.Context, f File) (Result, error) {
 			break
 		}
 	}
+	r.IsUnsure = w.err != nil
 	if len(unlike) > 0 && !r.IsCompressed && len(m.Bases) > 0 {
 		r.Plan = w.search(best, unlike)
 	}
@@ -121,7 +127,7 @@ func (m *Matcher) candidates(f File) (all []pairing) {
 // Likeliest lists the few bases of about a file's size whose paths are most like its own. It reads nothing.
 func (m *Matcher) Likeliest(f File) (bases []File) {
 	m.splitting.Do(func() {
-		m.sizes = map[string]int64{}
+		m.sizes, m.searching = map[string]int64{}, make(chan struct{}, searchesAtOnce)
 		for _, b := range m.Bases {
 			m.words, m.sizes[b.ID] = append(m.words, wordsOf(b.Path)), b.Size
 		}

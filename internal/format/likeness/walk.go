@@ -40,6 +40,10 @@ func (w *walk) search(usual pairing, places []int64) patch.Plan {
 	if x.Index == nil {
 		return nil
 	}
+	if w.Hub != nil {
+		w.searching <- struct{}{} // The others end soon after their contexts.
+		defer func() { <-w.searching }()
+	}
 	release, ok := w.reserve(walkMemory)
 	if !ok {
 		return nil

@@ -141,7 +141,7 @@ func (p *patcher) match(ctx context.Context, target namedFile, held *heldFiles) 
 	limited, cancel := context.WithTimeout(ctx, matchTime)
 	defer cancel()
 	found, err := held.matcher.Plan(limited, target.described())
-	if errors.Is(err, memory.ErrBusy) {
+	if errors.Is(err, memory.ErrBusy) || found.IsUnsure && found.Plan == nil { // An empty plan would be cached.
 		return nil, err
 	}
 	return found.Plan, ctx.Err() // An old file that the hosts cannot give now must not cost the patch from the others.
