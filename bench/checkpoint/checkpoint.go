@@ -6,7 +6,6 @@ package checkpoint
 
 import (
 	"bytes"
-	"cmp"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -54,7 +53,6 @@ type Checkpoint struct {
 	seed    uint64
 	format  string // in the headers
 	number  int    // in the headers too, unless it is 0
-	ending  string // of the files' names, unless it is empty
 	tensors []*tensor
 }
 
@@ -103,14 +101,6 @@ func NewRepeating(seed uint64, size int64, files, distinct int) *Checkpoint {
 	return c
 }
 
-// Unpatched returns the same files under names that a hub never stores as patches. Later versions keep those names.
-func (c *Checkpoint) Unpatched() *Checkpoint {
-	renamed := *c
-	renamed.ending, renamed.Files = ".h5", nil
-	renamed.deal(len(c.Files))
-	return &renamed
-}
-
 // Numbered returns the same weights with the version's number in every file's header, as a trainer writes its step
 // there. So no file of a later version equals one of an earlier version.
 func (c *Checkpoint) Numbered() *Checkpoint {
@@ -123,7 +113,7 @@ func (c *Checkpoint) Numbered() *Checkpoint {
 // Next returns the following version. File names stay the same.
 func (c *Checkpoint) Next(change Change) *Checkpoint {
 	rng := rand.New(rand.NewPCG(c.seed, 0))
-	next := &Checkpoint{seed: rng.Uint64(), format: c.format, ending: c.ending, tensors: slices.Clone(c.tensors)}
+	next := &Checkpoint{seed: rng.Uint64(), format: c.format, tensors: slices.Clone(c.tensors)}
 	if c.number > 0 {
 		next.number = c.number + 1
 	}
@@ -211,7 +201,7 @@ func (c *Checkpoint) deal(files int) {
 			size += rest[n].size()
 			n++
 		}
-		c.Files = append(c.Files, newFile(fmt.Sprintf("model-%05d-of-%05d%s", i+1, files, cmp.Or(c.ending, ".safetensors")), metadata, rest[:n]))
+		c.Files = append(c.Files, newFile(fmt.Sprintf("model-%05d-of-%05d.safetensors", i+1, files), metadata, rest[:n]))
 		rest, left = rest[n:], left-size
 	}
 }

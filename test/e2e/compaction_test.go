@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"bytes"
+	"fmt"
 	"io/fs"
 	"net/http"
 	"os"
@@ -60,15 +61,20 @@ func TestKeepingTheLastOfFiftyVersionsFreesTheRest(t *testing.T) {
 		t.Run(string(change), func(t *testing.T) {
 			c := start(t, "--gc-grace="+grace.String())
 			client, cp := c.Client(cluster.Current), newCheckpoint(t, 32*mib, 2)
-			if change == checkpoint.Rows {
-				cp = cp.Unpatched() // or there would be little to free
-			}
-			must(t, upload(client, repo, cp))
-			live := hostsHold(t, c) // every version takes as much
-			for range 49 {
+			var live float64 // every version takes as much
+			for i := range 50 {
 				cp = cp.Next(change)
-				must(t, upload(client, repo, cp))
+				revision := "main"
+				if change == checkpoint.Rows && i < 49 { // With a previous version they would be patches, and leave little to free.
+					revision = fmt.Sprint("v", i)
+				}
+				must(t, upload(client, repo, cp, "--revision="+revision))
+				if i == 0 {
+					live = hostsHold(t, c)
+				}
 			}
+			hubCall(t, client, fmt.Sprintf(`for b in api.list_repo_refs(%[1]q).branches:
+    if b.name != "main": api.delete_branch(%[1]q, branch=b.name)`, repo))
 			squash(t, c, repo)
 			before, st := hostsHold(t, c), status(t, c)
 			if used := float64(st.UniqueBytes-st.DeadBytes) * 3 / live; before < 2*live || used < 0.8 || used > 1.2 {

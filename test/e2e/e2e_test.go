@@ -49,7 +49,7 @@ func push(t *testing.T, c *cluster.Cluster, repo string, cp *checkpoint.Checkpoi
 	must(t, upload(c.Client(cluster.Current), repo, cp))
 }
 
-func upload(client *cluster.Client, repo string, cp *checkpoint.Checkpoint) error {
+func upload(client *cluster.Client, repo string, cp *checkpoint.Checkpoint, flags ...string) error {
 	dir := filepath.Join(client.Home, "upload")
 	defer os.RemoveAll(dir)
 	if err := os.MkdirAll(dir, 0o700); err != nil {
@@ -58,7 +58,7 @@ func upload(client *cluster.Client, repo string, cp *checkpoint.Checkpoint) erro
 	if err := cp.Write(dir, nil); err != nil {
 		return err
 	}
-	_, err := client.HF("upload", repo, dir, ".")
+	_, err := client.HF(append([]string{"upload", repo, dir, "."}, flags...)...)
 	return err
 }
 
