@@ -34,6 +34,7 @@ type note []notedFile
 type notedFile struct {
 	Path, Local, SHA256 string
 	Stamp               stamp
+	Among               int64 // the size of all the weights of its push
 }
 
 const noteName = "last.json"
@@ -74,8 +75,8 @@ func (p *Pusher) Finish(ctx context.Context) {
 		p.Say(fmt.Sprintf("The next push will have no base: %v.", err))
 		os.RemoveAll(p.baseDir())
 	}
-	if p.bases == nil || !p.bases.hasEarlier.Load() {
-		p.adviseBase(ctx)
+	if p.bases != nil {
+		p.advise(ctx)
 	}
 }
 
@@ -97,7 +98,7 @@ func (p *Pusher) remember(ctx context.Context, weights []*file) error {
 	}
 	size := sizeOf(weights)
 	for _, f := range earlier.files() {
-		if _, replaced := wanted[nameFor(f.path)]; !replaced && f.dwarfs(size) && f.stamp() == last[f.local].Stamp {
+		if _, replaced := wanted[nameFor(f.path)]; !replaced && dwarfs(max(last[f.local].Among, f.size()), size) && f.stamp() == last[f.local].Stamp {
 			next, wanted[nameFor(f.path)] = append(next, last[f.local]), true
 		}
 	}
@@ -111,11 +112,11 @@ func (p *Pusher) remember(ctx context.Context, weights []*file) error {
 		f := *weights[i]
 		if p.KeepBase {
 			f.local = filepath.Join(dir, nameFor(f.path))
-			if unix.Stat(f.local, &f.listed) != nil || last[f.local] != f.noted() {
+			if unix.Stat(f.local, &f.listed) != nil || last[f.local] != f.noted(last[f.local].Among) {
 				err = errors.Join(copyOver(f.local, weights[i].local), unix.Stat(f.local, &f.listed))
 			}
 		}
-		next[i] = f.noted()
+		next[i] = f.noted(size)
 		return err
 	})
 	if err != nil {
@@ -124,10 +125,12 @@ func (p *Pusher) remember(ctx context.Context, weights []*file) error {
 	return os.WriteFile(filepath.Join(dir, noteName), must.Get(json.Marshal(next)), 0o600)
 }
 
-// dwarfs reports whether an earlier file is too large to be a version of weights with this size in all, as a model's is beside an adapter.
-func (f *file) dwarfs(size int64) bool { return f.size() > 2*size }
+// dwarfs reports whether earlier files are too large to be a version of the pushed ones, as a model's are beside an adapter or a plot.
+func dwarfs(earlier, pushed int64) bool { return earlier > 2*pushed }
 
-func (f *file) noted() notedFile { return notedFile{f.path, f.local, f.sha256, f.stamp()} }
+func (f *file) noted(among int64) notedFile {
+	return notedFile{f.path, f.local, f.sha256, f.stamp(), among}
+}
 
 // copyOver writes into the pages that an earlier copy has, which costs less than new ones. The kernel shares the blocks
 // where the file system can.
