@@ -39,9 +39,26 @@ A file that resembles nothing in the last push is compared with the files of the
 A mixture of 16 experts with 14 million weights, trained for 30 steps on this manual's text. The two versions are one AdamW step at 3e-6 apart, in bf16, and each library wrote its own files
 (transformers 5.27, torch 2.16). One cluster on one machine, one run each. Every pull equalled its source. MB for the second step:
 
-TABLE
+| Layout | Size | `granary push` sent | Pulled | Sent over safetensors | Pulled after `hf upload` |
+|---|---|---|---|---|---|
+| safetensors | 28.9 | 0.198 | 0.178 | 1 | 0.165 |
+| `.pth.tar` | 29.0 | 0.202 | 0.183 | 1.02 | |
+| `torch.save` before zip | 28.9 | 0.204 | 0.186 | 1.03 | 0.175 |
+| Experts fused | 28.9 | 0.208 | 0.188 | 1.05 | 0.175 |
+| A new prefix | 28.9 | 0.215 | 0.197 | 1.09 | |
+| `torch.save` with a growing list | 29.0 | 0.215 | 0.197 | 1.09 | |
+| Flax | 28.9 | 0.222 | 0.204 | 1.12 | |
+| `.npz` | 28.9 | 0.224 | 0.206 | 1.13 | 0.194 |
+| From 4 shards to 7 | 28.9 | 0.244 | 0.198 | 1.23 | |
+| `torch.distributed.checkpoint`, one rank, a new folder | 29.3 | 0.252 | 0.233 | 1.27 | |
+| Orbax, no compression | 28.9 | 0.305 | 0.220 | **1.54** | 0.206 |
+| Zarr, no compression | 29.0 | 0.849 | 0.639 | **4.3** | 0.662 |
+| Orbax, default; the push says why | 22.6 | 22.4 | 22.3 | | |
+| PEFT's fp32 adapter, one step at 1e-4 | 1.8 | 1.12 | 1.11 | | |
+| An fp32 state with Adam's moments, five steps at 1e-5 | 173.6 | 99.7 | 99.6 | | |
 
-Zarr misses the goal of 1.3 here. Its 220 arrays each have a file of metadata, and each file is announced, listed and asked for on its own, which weighs as much as the patch of a 128 kB array.
+Orbax and Zarr miss the goal of 1.3 here, by costs for each file. Orbax has 50 kB of metadata, which goes inside the commit in base64.
+Zarr's 220 arrays each have a file of metadata, and each file is announced, listed and asked for on its own, which weighs as much as the patch of a 128 kB array.
 
 ## Wrong guesses
 
@@ -55,4 +72,6 @@ Zarr misses the goal of 1.3 here. Its 220 arrays each have a file of metadata, a
 
 - A transposed or interleaved tensor resembles nothing.
 - After `hf upload`, a large file with thousands of moved tensors exhausts the hub's reads, and the rest of it is pulled whole. Matching by name had no such limit for safetensors. `granary push` is not affected.
+- After `hf upload`, these small tensors are not stored as patches on arrival if they have moved (Orbax: 24.4 MB), and files under 256 KiB never are.
+- The CPU time of the usual step was not measured. It reads 16 to 128 probes of each side where it read 16, and no longer parses the bases' headers.
 - Whole bytes are not sent by byte planes. The gateway would have to decode them and compress them again, or store 1.0 of their size in place of 0.86, and gateways are what binds a first version.
