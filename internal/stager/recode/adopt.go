@@ -43,7 +43,7 @@ func (t *task) adoptOn(ctx context.Context, sent Sent, patched pushed.Bundle, an
 	go t.coder.packer.beginTopUps(context.WithoutCancel(ctx), sent.User, l.weakCarriers())
 
 	earlier := slices.Concat(slices.Collect(maps.Keys(sent.Named())), l.below(src))
-	room := t.coder.Latest.Room(int(t.size), earlier)
+	room := t.coder.Latest.Room(planLen(patched), earlier)
 	defer func() { room.Close(member) }()
 	known, release := t.coder.Latest.Borrow(earlier)
 	defer release()
