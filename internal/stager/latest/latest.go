@@ -42,6 +42,7 @@ type Store struct {
 	// lastWait is how long the bundle that was last borrowed had been kept.
 	lastWait time.Duration
 	misses   int // the bundles that found it full
+	overdue  int // the bundles that came before their last version was loaded
 	putOff   []described
 	wake     chan struct{} // says that putOff has grown
 }
@@ -116,7 +117,7 @@ func (r *Room) Bytes() []byte {
 		return nil
 	}
 	mapping := s.takeSpare(size)
-	r.isPutOff = mapping == nil && r.mayPutOff && !replacesKept && !slices.ContainsFunc(s.putOff, r.isAfter)
+	r.isPutOff = mapping == nil && r.mayPutOff && !replacesKept && (!slices.ContainsFunc(s.putOff, r.isAfter) || !s.letsGrow())
 	if mapping == nil && !r.isPutOff {
 		mapping = s.newMapping(size)
 	}

@@ -76,14 +76,17 @@ func TestRunsFindTheirLastStepsAsFarAsThoseFit(t *testing.T) {
 			}
 			return last
 		}
-		if n := found(0, fit, 3, time.Second); n != fit || s.mapped() != (fit+1)*hugePage {
+		if n := found(0, fit, 3, time.Second); n != fit/growsOneIn {
+			t.Errorf("%d took new memory in the second step", n)
+		}
+		if n := found(0, fit, 15, time.Second); n != fit || s.mapped() != (fit+1)*hugePage {
 			t.Errorf("%d were found, in %d bytes", n, s.mapped())
 		}
-		if n := found(fit/2, fit, 5, time.Second); n != fit {
+		if n := found(fit/2, fit, 20, time.Second); n != fit {
 			t.Errorf("after half had moved away and as many had come, %d were found", n)
 		}
 		// Keeping the most recent ones would find none.
-		if n := found(100, 2*fit, 30, time.Minute); n < fit/3 {
+		if n := found(100, 2*fit, 40, time.Minute); n < fit/3 {
 			t.Errorf("of twice as many as fit, which came more slowly than others before, %d were found", n)
 		}
 	})

@@ -2,11 +2,13 @@ package latest
 
 // Memory that is touched for the first time is dear: on a virtual machine it has cost more than all the rest of a step. So a bundle
 // that would make the Store grow, as in a run's first step, is put off, and is loaded from its carriers once the step has ended.
-// If its next version comes sooner, that one takes new memory at once.
+// If next versions come sooner, a few of them take new memory at once. So a stager that never rests fills up over some steps.
 
 import (
 	"context"
 	"log/slog"
+	"runtime"
+	"sync"
 	"time"
 
 	"granary/internal/format/bundle"
@@ -19,6 +21,16 @@ type Loader interface {
 	AwaitLull(context.Context)
 	// LoadDecoded fills dst with the chunks of a stored bundle, and checks them against the table.
 	LoadDecoded(ctx context.Context, hash xet.Hash, table bundle.Table, dst []byte) error
+}
+
+const (
+	growsOneIn  = 4
+	mostLoaders = 4
+)
+
+func (s *Store) letsGrow() bool {
+	s.overdue++
+	return s.overdue%growsOneIn == 1
 }
 
 func (s *Store) loadLater(b described) {
@@ -39,8 +51,14 @@ func (s *Store) Run(ctx context.Context, loader Loader) {
 	for tick := time.Tick(keptFor / 6); ctx.Err() == nil; {
 		select {
 		case <-s.wake:
-			for s.loadNext(ctx, loader) {
+			var loaders sync.WaitGroup
+			for range min(max(runtime.GOMAXPROCS(0)/2, 1), mostLoaders, max(s.limit/writingShare/2/xet.MaxBundleDecoded, 1)) {
+				loaders.Go(func() {
+					for s.loadNext(ctx, loader) {
+					}
+				})
 			}
+			loaders.Wait()
 		case <-tick:
 			s.dropBefore(time.Now().Add(-keptFor))
 		case <-ctx.Done():
