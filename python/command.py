@@ -1,5 +1,8 @@
-#!/usr/bin/env python3
-"""Is installed as the command `granary`. It finds the package's program without importing the package, which would load torch."""
+#!python
+"""Is installed as the command `granary`, with the first line naming the interpreter.
+
+It finds the package's program without importing the package, which would load torch.
+"""
 
 import os
 import sys

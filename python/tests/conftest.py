@@ -1,6 +1,7 @@
 """The tests share one cluster. huggingface_hub reads its settings when it is imported, so import it and transformers only inside a test."""
 
 import os
+import signal
 import subprocess
 import uuid
 from pathlib import Path
@@ -25,6 +26,15 @@ def program():
 def cluster(program):
     with running() as started:
         yield started
+
+
+@pytest.fixture(autouse=True)
+def deadline():
+    """A test that hangs fails, and its processes are still ended."""
+    signal.signal(signal.SIGALRM, lambda *_: pytest.fail("it has taken ten minutes"))
+    signal.alarm(600)
+    yield
+    signal.alarm(0)
 
 
 @pytest.fixture
