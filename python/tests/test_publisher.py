@@ -1,12 +1,18 @@
+import contextlib
 import gc
 import json
 import os
+import re
 import select
 import signal
+import socket
+import socketserver
 import subprocess
 import sys
+import threading
 import time
 from pathlib import Path
+from urllib.parse import urlsplit
 
 import pytest
 import torch
@@ -28,6 +34,29 @@ def shared_bytes():
 
 def written_by(pid):
     return int(Path(f"/proc/{pid}/io").read_text().split("wchar:")[1].split()[0])
+
+
+@contextlib.contextmanager
+def recording_relay(cluster):
+    """Gives an address that leads to the hub, and a list of what clients send there."""
+    sent, hub = [], urlsplit(cluster.endpoint)
+
+    class Relay(socketserver.BaseRequestHandler):
+        def handle(self):
+            with socket.create_connection((hub.hostname, hub.port)) as onward:
+                while data := (source := select.select([self.request, onward], [], [])[0][0]).recv(MIB):
+                    if source is onward:
+                        self.request.sendall(data)
+                    else:
+                        sent.append(data)
+                        onward.sendall(data)
+
+    with socketserver.ThreadingTCPServer(("127.0.0.1", 0), Relay) as server:
+        threading.Thread(target=server.serve_forever).start()
+        try:
+            yield f"http://127.0.0.1:{server.server_address[1]}", sent
+        finally:
+            server.shutdown()
 
 
 def test_steps_go_as_patches_from_two_copies_in_memory(cluster, repo):
@@ -143,6 +172,36 @@ def test_a_branch_that_is_deleted_under_a_publisher_is_made_again(cluster, repo)
             train(tensors)
             publisher.publish(tensors).result()
             assert_same(committed(cluster, repo, "run"), tensors)
+
+
+def test_a_kept_layout_serves_only_the_same_tensors(cluster, repo):
+    a, b = torch.randn(4, 6), torch.randn(4, 6)
+    with torch.inference_mode():
+        publisher = granary.Publisher(repo)
+        publisher.publish({"a": a, "b": b})
+    with publisher:
+        for given in [{"a": b, "b": a}, {"a": a, "c": b}, {"a": a, "c": b.T}, {"a": a, "c": b.T.view(torch.int32)}, {"a": a, "c": b, "tied": a}]:
+            for _ in range(3):
+                a += 1
+                commit = publisher.publish(given).result()
+                assert_same(committed(cluster, repo, commit), {name: t for name, t in given.items() if name != "tied"})
+        assert b'"tied":"a"' in cluster.get(f"/{repo}/resolve/main/model-00001.safetensors")
+        publisher.publish({"a": a, "c": b}).result()
+        assert b"tied" not in cluster.get(f"/{repo}/resolve/main/model-00001.safetensors")
+
+
+def test_a_later_step_takes_few_requests_and_may_be_early(cluster, repo, monkeypatch):
+    tensors = weights(1, 1)
+    with recording_relay(cluster) as (endpoint, sent):
+        monkeypatch.setenv("HF_ENDPOINT", endpoint)
+        with granary.Publisher(repo, early=True) as publisher:
+            publisher.publish(tensors).result()
+            sent.clear()
+            train(tensors)
+            publisher.publish(tensors).result()
+    requests = b" ".join(re.findall(rb"(?:GET|POST) (/\S+) HTTP/1.1", b"".join(sent))).decode()
+    assert re.search(r"/v1/patched/\w+\?early=\w", requests)
+    assert len(requests.split()) == 5, requests  # a token, a preupload, a bundle, a manifest and the commit
 
 
 def test_tied_weights_are_cast_and_stored_once_and_load_with_from_pretrained(cluster, repo):

@@ -28,7 +28,7 @@ import (
 // setup is the first message.
 type setup struct {
 	Repo, Revision string
-	Public         bool
+	Public, Early  bool
 	Rank, Ranks    int
 	Timeout        float64 // in seconds, for the other ranks
 }
@@ -136,7 +136,7 @@ func (p *publisher) begin(ctx context.Context, name, title string) *step {
 	s := &step{arriving: make(chan *push.InMemory, backlog), ended: make(chan struct{})}
 	ctx, s.cancel = context.WithCancelCause(ctx)
 	s.pusher = &push.Pusher{Hub: p.hub.About(p.hub.Type, p.Repo), Branch: p.Revision, Message: title, Delete: []string{"*"},
-		Public: p.Public, Earlier: p.earlier, Say: p.say}
+		Public: p.Public, Early: p.Early, Earlier: p.earlier, Say: p.say}
 	if p.Ranks > 1 {
 		s.pusher.Part = push.Part{Number: p.Rank, Of: p.Ranks, Step: name, Timeout: time.Duration(p.Timeout * float64(time.Second))}
 	}

@@ -70,7 +70,7 @@ func (p *Pusher) PushMemory(ctx context.Context, arriving <-chan *InMemory) (r R
 func (p *Pusher) prepareFor(ctx context.Context, in *arrivals) (*hubcall.Upload, error) {
 	if p.Earlier != nil {
 		p.start = p.Branch
-		if upload, err := p.Hub.BeginUpload(ctx, p.start); hubapi.Status(err) != http.StatusNotFound {
+		if upload, err := p.beginUpload(ctx); hubapi.Status(err) != http.StatusNotFound {
 			return upload, err
 		}
 	}

@@ -58,7 +58,7 @@ func (p *Pusher) prepare(ctx context.Context, files []*file) ([]*file, *hubcall.
 	var upload *hubcall.Upload
 	var uploadErr error
 	var beside sync.WaitGroup // saves round trips
-	begin := func() { upload, uploadErr = p.Hub.BeginUpload(ctx, p.start) }
+	begin := func() { upload, uploadErr = p.beginUpload(ctx) }
 	p.start = p.Branch
 	beside.Go(begin)
 	wanted, err := p.announce(ctx, files)
@@ -73,13 +73,18 @@ func (p *Pusher) prepare(ctx context.Context, files []*file) ([]*file, *hubcall.
 	if hubapi.Status(createErr) == http.StatusForbidden && hasCode(err, "RepoNotFound") {
 		return nil, nil, cannotCreate
 	}
-	if p.Early && upload != nil && p.start == p.Branch {
-		upload.Early = pullpatch.AttemptName(cmp.Or(p.Part.Step, rand.Text()), string(p.Part.attempt()))
-	}
 	if !slices.ContainsFunc(wanted, func(f *file) bool { return !f.inline }) {
 		uploadErr = nil // a full quota refuses an upload, but not a push that needs none
 	}
 	return wanted, upload, cmp.Or(err, uploadErr, checkLimits(wanted))
+}
+
+func (p *Pusher) beginUpload(ctx context.Context) (*hubcall.Upload, error) {
+	upload, err := p.Hub.BeginUpload(ctx, p.start)
+	if p.Early && p.start == p.Branch {
+		upload.Early = pullpatch.AttemptName(cmp.Or(p.Part.Step, rand.Text()), string(p.Part.attempt()))
+	}
+	return upload, err
 }
 
 // createRepo leaves the visibility of an existing repository as it is.

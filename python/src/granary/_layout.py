@@ -4,11 +4,14 @@ A place depends only on the names, types and shapes up to it. So every rank work
 and each run of a job. journal/publishing-from-memory.md says why the files have these sizes.
 """
 
+import hashlib
 import json
 import math
 import mmap
 import struct
+from collections.abc import Sequence
 from dataclasses import dataclass, field
+from functools import cached_property
 
 import torch
 
@@ -26,25 +29,26 @@ HEADER_ROOM = 96 << 20
 _ALIGNMENT = 8
 
 
-@dataclass
+@dataclass(slots=True)
 class Entry:
     """A tensor's place in a file."""
 
     name: str
     dtype: torch.dtype
     shape: tuple[int, ...]
+    size: int
     file: "File"
     offset: int | None = None  # among the file's tensors
-
-    @property
-    def size(self) -> int:
-        return math.prod(self.shape) * self.dtype.itemsize
 
     @property
     def address(self) -> int:
         """Where it lies in its owner's memory."""
         assert self.offset is not None
         return self.file.address + self.offset
+
+    @property
+    def ends_file(self) -> bool:
+        return self.file.has_ended and self is self.file.entries[-1]
 
     def describe(self) -> dict[str, object]:
         assert self.offset is not None
@@ -62,14 +66,12 @@ class File:
     aliases: dict[str, str] = field(default_factory=dict)
     size: int = 0  # of its tensors
     placed: int = 0
-
-    @property
-    def is_full(self) -> bool:
-        return self.size >= self.enough or len(self.entries) >= MOST_TENSORS_IN_A_FILE
+    has_ended: bool = False
 
     def place(self, entry: Entry) -> None:
         entry.offset, self.placed = self.placed, self.placed + entry.size
 
+    @cached_property
     def header(self) -> bytes:
         described = {"__metadata__": {**self.aliases, "format": "pt"}} | {entry.name: entry.describe() for entry in self.entries}
         text = json.dumps(described, separators=(",", ":"), ensure_ascii=False).encode()
@@ -80,54 +82,59 @@ class File:
 
 
 class Layout:
+    """Add the tensors, and then end the last file. It can then serve later steps too."""
+
     def __init__(self, ranks: int) -> None:
-        self.open_file: File | None = None
-        self._ends = [0] * ranks  # of what each rank's memory has
-        self._files = 0
+        self.entries: list[Entry] = []
+        self.files: list[File] = []
+        self.aliases: dict[str, Sequence[str]] = {}
+        self.ends = [0] * ranks  # of the files in each rank's memory
         self._size = 0
         self._names: set[str] = set()
-        self._paths: dict[str, str] = {}  # of each stored tensor's file
 
-    def add(self, name: str, dtype: torch.dtype, shape: tuple[int, ...], aliases: list[str]) -> Entry:
+    def add(self, name: str, dtype: torch.dtype, shape: tuple[int, ...], aliases: Sequence[str] = ()) -> Entry:
         """The format allows no gaps, so a tensor that would put the next out of alignment gets its offset only when its file ends."""
         for each in [name, *aliases]:
             self._take_name(each)
         if dtype not in NAMES or NAMES[dtype] == "F4" and not shape:
-            raise TensorError(f"{name!r} is of {dtype} with the shape {shape}, which safetensors cannot hold")
-        if not self.open_file:
-            owner, enough = self._files % len(self._ends), min(max(self._size // GROWTH, LEAST_FILE), ENOUGH_FOR_A_FILE)
-            self._files += 1
-            self.open_file = File(f"model-{self._files:05}.safetensors", owner, self._ends[owner] + HEADER_ROOM, enough)
-        file = self.open_file
-        entry = Entry(name, dtype, shape, file)
+            raise TensorError(f"{name!r} is of {dtype} with the shape {list(shape)}, which safetensors cannot hold")
+        if not self.files or self.files[-1].has_ended:
+            owner, enough = len(self.files) % len(self.ends), min(max(self._size // GROWTH, LEAST_FILE), ENOUGH_FOR_A_FILE)
+            self.files.append(File(f"model-{len(self.files) + 1:05}.safetensors", owner, self.ends[owner] + HEADER_ROOM, enough))
+        file = self.files[-1]
+        entry = Entry(name, dtype, shape, math.prod(shape) * dtype.itemsize, file)
+        self.entries.append(entry)
         file.entries.append(entry)
-        file.aliases.update(dict.fromkeys(aliases, name))
-        file.size, self._size, self._paths[name] = file.size + entry.size, self._size + entry.size, file.path
+        file.size, self._size = file.size + entry.size, self._size + entry.size
+        if aliases:
+            self.aliases[name] = aliases
+            file.aliases.update(dict.fromkeys(aliases, name))
         if entry.size % _ALIGNMENT == 0:
             file.place(entry)
+        if file.size >= file.enough or len(file.entries) >= MOST_TENSORS_IN_A_FILE:
+            self.end_file()
         return entry
 
-    def end_file(self) -> File:
-        file, self.open_file = self.open_file, None
-        assert file
+    def end_file(self) -> bool:
+        """Reports whether the last file was still open."""
+        if not self.files:
+            raise TensorError("there are no tensors to publish")
+        file = self.files[-1]
+        if file.has_ended:
+            return False
         for entry in sorted((e for e in file.entries if e.offset is None), key=lambda e: -e.dtype.itemsize):
             file.place(entry)
-        self.reserve(file.owner, HEADER_ROOM + file.size)
-        return file
+        file.has_ended, self.ends[file.owner] = True, file.address + file.size + -file.size % mmap.PAGESIZE
+        return True
 
-    def reserve(self, rank: int, size: int) -> int:
-        """Returns the address of so many bytes in a rank's memory. No file may be open."""
-        address = self._ends[rank]
-        self._ends[rank] += size + -size % mmap.PAGESIZE
-        return address
-
-    def gives_a_file_to(self, rank: int) -> bool:
-        return rank < self._files
-
+    @cached_property
     def index(self) -> bytes:
-        if not self._paths:
-            raise TensorError("there are no tensors to publish")
-        return json.dumps({"metadata": {"total_size": self._size}, "weight_map": self._paths}, ensure_ascii=False).encode() + b"\n"
+        paths = {entry.name: entry.file.path for entry in self.entries}
+        return json.dumps({"metadata": {"total_size": self._size}, "weight_map": paths}, ensure_ascii=False).encode() + b"\n"
+
+    @cached_property
+    def digest(self) -> str:
+        return hashlib.sha256(repr([(entry.name, entry.dtype, entry.shape) for entry in self.entries]).encode()).hexdigest()
 
     def _take_name(self, name: str) -> None:
         if not name.isprintable() or name == "__metadata__" or len(name.encode()) > MOST_NAME_BYTES:

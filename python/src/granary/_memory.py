@@ -1,5 +1,6 @@
 """Memory that is shared with the granary process. It has no name, so it goes with the last process that has it."""
 
+import bisect
 import mmap
 import os
 
@@ -24,8 +25,11 @@ class Memory:
         os.ftruncate(self.descriptor, CAPACITY)
         self._mapping = mmap.mmap(self.descriptor, CAPACITY)
         self._mapping.madvise(mmap.MADV_DONTDUMP)
-        self._bytes = torch.frombuffer(self._mapping, dtype=torch.uint8)
+        with torch.inference_mode(False):  # or it could be written only in that mode
+            self._bytes = torch.frombuffer(self._mapping, dtype=torch.uint8)
+        self._views: dict[int, torch.Tensor] = {}  # by their addresses; making one takes longer than a small copy
         self._files: list[tuple[int, int]] = []
+        self._tensors: list[tuple[int, int]] = []
         self._pinned: list[tuple[int, int]] = []
         self._is_from_cuda = False
         self._copying: set[torch.cuda.Stream] = set()
@@ -35,21 +39,26 @@ class Memory:
 
     def copy(self, address: int, tensor: torch.Tensor, dtype: torch.dtype) -> None:
         """A copy from a GPU is queued on the current stream, and has ended only after `wait`."""
-        end = address + tensor.numel() * dtype.itemsize
-        if end > CAPACITY:
-            raise TensorError(f"one rank can publish at most {CAPACITY >> 30} GiB")
-        if end == address:
-            return
-        if tensor.is_cuda:
+        target = self._views.get(address)
+        if target is None or target.dtype != dtype or target.shape != tensor.shape:
+            end = address + tensor.numel() * dtype.itemsize
+            if end > CAPACITY:
+                raise TensorError(f"one rank can publish at most {CAPACITY >> 30} GiB")
+            if end == address:
+                return
+            with torch.inference_mode(False):
+                target = self._views[address] = self._bytes[address:end].view(dtype).view(tensor.shape)
+        if is_cuda := tensor.is_cuda:
             # CUDA refuses a copy into memory of which only a part is pinned.
-            if not any(start <= address and end <= stop for start, stop in self._pinned):
+            before = bisect.bisect(self._pinned, (address, CAPACITY))
+            if not before or self._pinned[before - 1][1] < address + target.nbytes:
                 self._unpin()
             self._is_from_cuda = True
             self._copying.add(torch.cuda.current_stream(tensor.device))
             tensor = tensor.to(dtype)  # The GPU is the quicker at that.
-        if tensor.dtype == dtype and dtype.itemsize == 1:  # Some of these types can be copied only as bytes.
-            tensor, dtype = tensor.view(torch.uint8), torch.uint8
-        self._bytes[address:end].view(dtype).view(tensor.shape).copy_(tensor, non_blocking=tensor.is_cuda)
+        if dtype.itemsize == 1 and tensor.dtype == dtype:  # Some of these types can be copied only as bytes.
+            target, tensor = target.view(torch.uint8), tensor.view(torch.uint8)
+        target.copy_(tensor, non_blocking=is_cuda)
 
     def wait(self) -> None:
         while self._copying:
@@ -62,6 +71,9 @@ class Memory:
         self._is_from_cuda = False
         if wanted != self._pinned:
             self._unpin()
+        if self._tensors not in ([], tensors):
+            self._views.clear()
+        self._tensors = tensors
         if files != self._files:
             self._free_around(files)
         for start, end in wanted[len(self._pinned) :]:
@@ -71,7 +83,7 @@ class Memory:
     def close(self) -> None:
         self._unpin()
         self._free_around([])
-        del self._bytes, self._mapping  # It is unmapped once no tensor points into it.
+        del self._views, self._bytes, self._mapping  # It is unmapped once no tensor points into it.
         os.close(self.descriptor)
 
     def _free_around(self, files: list[tuple[int, int]]) -> None:

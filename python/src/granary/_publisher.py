@@ -14,12 +14,13 @@ import torch.distributed as dist
 from typing_extensions import Self
 
 from ._errors import GranaryError, ProcessDied
-from ._filling import Filling, Tensors, Whole
+from ._filling import Filling, Whole
 from ._layout import INDEX
 from ._memory import Memory
 from ._process import Process
 from ._ranks import Ranks
 from ._sharded import Exchange
+from ._tensors import Planner, Tensors
 
 _MOST_RANKS = 1024
 _MILLISECONDS_BETWEEN_LOOKS = 500  # at whether another rank has failed
@@ -56,6 +57,7 @@ class Publisher:
     group: all of its ranks make the same calls, with the same names and shapes, and each sends a share of the files.
     dtype: floating-point tensors of 16 bits or more are cast to it as they are copied.
     public: a repository that is created can be read by every user.
+    early: the branch's followers may fetch each patch before the commit, as with `granary push --early`.
     timeout: the seconds for which a rank that has sent its files waits for the others.
     """
 
@@ -67,12 +69,13 @@ class Publisher:
         *,
         dtype: torch.dtype | None = None,
         public: bool = False,
+        early: bool = False,
         timeout: float = 1800,
     ) -> None:
         self._rank, self._size = (group.rank(), group.size()) if group else (0, 1)
         if self._size > _MOST_RANKS or not 0 < timeout <= 24 * 3600 or dtype and not dtype.is_floating_point:
             raise ValueError(f"a group may have {_MOST_RANKS} ranks, the timeout must be over zero and at most a day, and dtype must be floating-point")
-        self._group, self._ranks, self._dtype = group, Ranks(group) if group else None, dtype
+        self._group, self._ranks, self._planner = group, Ranks(group) if group else None, Planner(self._size, dtype)
         self._steps, self._spare = 0, 0  # The other memory has the last step that was committed.
         self._last: tuple[Pending, threading.Thread] | None = None
         self._memories, self._process = [Memory(), Memory()], Process("publish")
@@ -80,7 +83,7 @@ class Publisher:
         self._release.atexit = False
         self._is_pushing = False
         try:
-            setup = {"repo": repo, "revision": revision, "public": public, "rank": self._rank, "ranks": self._size, "timeout": timeout}
+            setup = {"repo": repo, "revision": revision, "public": public, "early": early, "rank": self._rank, "ranks": self._size, "timeout": timeout}
             self._process.send(setup, [memory.descriptor for memory in self._memories])
             if error := self._process.receive()[0].get("error"):
                 raise GranaryError(error)
@@ -143,11 +146,11 @@ class Publisher:
             self._release()
             raise ProcessDied("The granary process has ended, or was cut off in the middle of a step.")
         exchange = Exchange(self._group) if self._group else None
-        filling = Filling(self._memories[self._spare], announce, self._rank, self._size, exchange, self._dtype)
+        filling = Filling(self._memories[self._spare], announce, self._rank, self._size, exchange)
         self._is_pushing = True
         self._process.send({"begin": {"name": name, "title": title}})
         try:
-            last_files, layout = filling.fill(tensors, files)
+            last_files, layout = filling.fill(self._planner, tensors, files)
             if self._ranks:
                 self._ranks.agree(name, layout)
         except BaseException:
@@ -155,6 +158,7 @@ class Publisher:
                 self._process.send({"abandon": True})
                 self._process.receive()
                 self._is_pushing = False
+                self._memories[self._spare].keep_only([], [])
             raise
         return last_files
 
