@@ -53,6 +53,12 @@ def time_a_copy(weights):
     return statistics.median(times)
 
 
+def memory_of(publisher):
+    status = dict(line.split(":") for line in Path(f"/proc/{publisher._process.pid}/status").read_text().splitlines())
+    shared = sum(os.fstat(memory.descriptor).st_blocks * 512 for memory in publisher._memories)
+    return {"shared_mb": shared / 1e6, "program_mb": int(status["RssAnon"].split()[0]) * 1024 / 1e6}
+
+
 def from_memory(repo, weights, steps):
     with granary.Publisher(repo) as publisher:
         for step in range(steps):
@@ -61,7 +67,7 @@ def from_memory(repo, weights, steps):
             pending = publisher.publish(weights, step)
             paused = time.perf_counter()
             pending.result()
-            yield {"pause": paused - start, "commit": time.perf_counter() - start, "sent_mb": pending.sent / 1e6, **pending.seconds}
+            yield {"pause": paused - start, "commit": time.perf_counter() - start, "sent_mb": pending.sent / 1e6, **pending.seconds, **memory_of(publisher)}
 
 
 def by_files(repo, weights, steps):

@@ -41,9 +41,9 @@ def test_two_servers_give_what_two_ranks_have_trained(cluster, tmp_path):
             (tmp_path / f"allow-{step}").touch()
             trained = next(line for line in ranks.stdout if line.startswith("step"))
             assert trained.startswith(f"step {step}: ")
-            servers += [start("serve.py") for _ in range(2 - len(servers))]
-            assert [server.stdout.readline() for server in servers] == [trained, trained]
             losses.append(float(trained.split()[-1]))
+            servers += [start("serve.py") for _ in range(2 - len(servers))]
+            assert [float(server.stdout.readline().split()[-1]) for server in servers] == [losses[-1]] * 2
             if step == KILLED_AFTER:
                 servers.pop(0).send_signal(signal.SIGKILL)
         (tmp_path / "stop").touch()

@@ -37,8 +37,8 @@ def written_by(pid):
 
 
 @contextlib.contextmanager
-def recording_relay(cluster):
-    """Gives an address that leads to the hub, and a list of what clients send there."""
+def recording_relay(cluster, answer=lambda data: None):
+    """Gives an address that leads to the hub, and a list of what clients send there. If `answer` returns bytes, they stand for the hub's."""
     sent, hub = [], urlsplit(cluster.endpoint)
 
     class Relay(socketserver.BaseRequestHandler):
@@ -47,6 +47,10 @@ def recording_relay(cluster):
                 while data := (source := select.select([self.request, onward], [], [])[0][0]).recv(MIB):
                     if source is onward:
                         self.request.sendall(data)
+                    elif canned := answer(data):
+                        self.request.sendall(canned)
+                        while self.request.recv(MIB):
+                            pass
                     else:
                         sent.append(data)
                         onward.sendall(data)
@@ -202,6 +206,26 @@ def test_a_later_step_takes_few_requests_and_may_be_early(cluster, repo, monkeyp
     requests = b" ".join(re.findall(rb"(?:GET|POST) (/\S+) HTTP/1.1", b"".join(sent))).decode()
     assert re.search(r"/v1/patched/\w+\?early=\w", requests)
     assert len(requests.split()) == 5, requests  # a token, a preupload, a bundle, a manifest and the commit
+
+
+def test_a_step_is_sent_again_if_cleanup_has_taken_its_files(cluster, repo, monkeypatch, caplog):
+    tensors = weights(3, seed=11)
+    refusals = [b"HTTP/1.1 400 Bad Request\r\nX-Error-Code: FileMissing\r\nContent-Length: 0\r\nConnection: close\r\n\r\n"]
+    with recording_relay(cluster, lambda data: b"/part/main" in data and refusals and refusals.pop()) as (endpoint, _):
+        monkeypatch.setenv("HF_ENDPOINT", endpoint)
+        with granary.Publisher(repo) as publisher:
+            publisher.publish(iter(tensors.items()))
+    assert_same(committed(cluster, repo, "main"), tensors)
+    assert "sent again" in caplog.text
+
+
+def test_retention_keeps_the_last_steps_whole(cluster, repo):
+    tensors = weights(3)
+    with granary.Publisher(repo) as publisher:
+        for step in range(4):
+            train(tensors)
+            publisher.publish(tensors, step)
+    assert "2 files of 50 MB would go" in cluster.run("retain", repo, "--last=3", "--dry-run")
 
 
 def test_tied_weights_are_cast_and_stored_once_and_load_with_from_pretrained(cluster, repo):
