@@ -16,6 +16,8 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"runtime"
+	"runtime/debug"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -145,6 +147,11 @@ func (p *publisher) begin(ctx context.Context, name, title string) *step {
 		var result push.Result
 		result, s.err = s.pusher.PushMemory(ctx, s.arriving)
 		_ = p.answer(result, s.err) // If Python has gone, Serve finds that out.
+		if s.pusher.Earlier == nil || result.Bytes.Sent > result.Bytes.Size/8 {
+			// Whole bundles took buffers that patches do not need, and that the collector would take for room to fill.
+			runtime.GC() // A pool lets go at the second collection.
+			debug.FreeOSMemory()
+		}
 	}()
 	return s
 }

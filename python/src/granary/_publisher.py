@@ -110,16 +110,8 @@ class Publisher:
             raise
         pending = Pending()
         # It is no daemon, so a script that ends without closing still makes its last commit.
-        self._last = pending, threading.Thread(target=self._await_commit, args=(name, pending), name="granary publisher")
-        try:
-            self._last[1].start()
-            # This comes last, since the push may take the cores.
-            self._process.send({"memory": self._spare, "files": last_files, "end": True})
-        except ProcessDied:
-            pass  # The thread reports it.
-        except BaseException:
-            self._release()  # or the thread would wait for ever
-            raise
+        self._last = pending, threading.Thread(target=self._commit, args=(name, last_files, pending), name="granary publisher")
+        self._last[1].start()
         return pending
 
     def close(self) -> None:
@@ -162,8 +154,9 @@ class Publisher:
             raise
         return last_files
 
-    def _await_commit(self, name: str, pending: Pending) -> None:
+    def _commit(self, name: str, last_files: list[Whole], pending: Pending) -> None:
         try:
+            self._process.send({"memory": self._spare, "files": last_files, "end": True})
             failure, answers = None, select.poll()
             answers.register(self._process.socket, select.POLLIN)
             while self._ranks and not failure and not answers.poll(_MILLISECONDS_BETWEEN_LOOKS):
