@@ -43,7 +43,7 @@ def test_two_servers_give_what_two_ranks_have_trained(cluster, tmp_path):
             assert trained.startswith(f"step {step}: ")
             losses.append(float(trained.split()[-1]))
             servers += [start("serve.py") for _ in range(2 - len(servers))]
-            assert [float(server.stdout.readline().split()[-1]) for server in servers] == [losses[-1]] * 2
+            assert [server.stdout.readline() for server in servers] == [trained, trained]
             if step == KILLED_AFTER:
                 servers.pop(0).send_signal(signal.SIGKILL)
         (tmp_path / "stop").touch()
