@@ -63,7 +63,8 @@ def recording_relay(cluster, answer=lambda data: None):
             server.shutdown()
 
 
-def test_steps_go_as_patches_from_two_copies_in_memory(cluster, repo):
+def test_steps_go_as_patches_from_two_copies_in_memory(cluster, repo, tmp_path, monkeypatch):
+    monkeypatch.setenv("HF_HOME", str(tmp_path))
     tensors, steps, before = weights(), [], shared_bytes()
     with granary.Publisher(repo) as publisher:
         for step in range(4):
@@ -75,7 +76,7 @@ def test_steps_go_as_patches_from_two_copies_in_memory(cluster, repo):
         assert_same(committed(cluster, repo, pending.result()), wanted)
     assert all(pending.sent < MIB for pending, _ in steps[1:])
     assert titles(cluster, repo)[:4] == ["Step 3", "Step 2", "Step 1", "Step 0"]
-    assert not Path(os.environ["HF_HOME"], "granary", "push").exists()
+    assert list(tmp_path.iterdir()) == []
 
 
 def test_a_commit_has_only_its_own_files_and_counts_as_a_checkpoint(cluster, repo, caplog):
