@@ -21,7 +21,14 @@ A report waited up to 100 ms for its delivery to the keepers, and the client ask
 A large fleet always has such news, and each answer counts all followers. So the client still leaves 5 ms and a hundredth of the wait so far between two requests.
 A follower's report still waits for the next beat of 50 ms, which keeps 2,500 servers from costing the leader more than one call for each gateway.
 
-MEASURED
+| Three followers on four busy cores, two runs of each | Before | After |
+|---|---|---|
+| From the last reload's end to the exit of `--wait`, median of 20 releases | 110 and 64 ms | 41 and 42 ms |
+| The slowest of those in the second run, apart from the first | 139 ms | 58 ms |
+| Reloads of 2 s that ended, of those begun, during nine releases 1.2 s apart | 0 of 9 | 5 of 6 |
+| With one killed: the first `--wait`, the second, and one with `--min-ready 2` (one run) | | 30.5 s, 5.3 s, 0.3 s |
+
+Each run's first wait took 3 s more, before and after. It came just after the cluster's start, when gateways say that followers may be missing. We have not timed a large fleet.
 
 ## Reloads
 
