@@ -60,5 +60,4 @@ On 26 machines, with steps of 35 GB, gateways found all 2,230 records that they 
 - Both versions decode their common base separately. One pass would save about a fifth.
 - A plan's sample rebuilds 16 blocks of each version, which is a third of the work for files of 64 MB.
 - Pieces are cut without regard to stored blocks, so about one block in each piece is coded although a stored one would do.
-- Nothing restores a record's second copy after a stager is lost.
 - The storms cannot catch a bug in the feed. A server checks every file's SHA-256, so a wrong record only costs time, and they drop all caches before they look for leftovers. The tests in `test/e2e` cover those.
