@@ -42,6 +42,19 @@ Four followers of one site, on a disk, took 80 MB in 20 files. One of them was k
 
 So a server that misses the overlap is slower than it would be without it. Its peers hold no pieces under the commit's name, so it waits for them in vain, and then asks the hub for all.
 
+## Shapes
+
+One follower on tmpfs with no added delay, once each, beside its hub on four cores of a machine with a load of 120. Seconds from the push's end to the switch:
+
+| Version | Without `--early` | With it | Why |
+|---|---|---|---|
+| One file of 300 MB | 0.31 | 0.03 | |
+| The same in 60,000 tensors | 0.50 | 0.25 | One piece still came after the commit, probably that with the unchanged header |
+| 2,000 files of 300 kB | 2.9 | 2.9 | Files under 1 MiB get no early pieces. The listing and plans take 1.0 to 1.3 s, and the folder's switch 0.7 to 0.9 |
+| 2,000 files of 150 kB | 6.6 | 5.2 | **Files under 256 KiB are pulled whole:** 301 MB, where the trainer sent 4.7 |
+
+We fixed neither of the last two.
+
 ## A late or silent gateway
 
 A server's time followed its one gateway. Spreading every server's pieces over all gateways would make each gateway read every record, so only late requests move.
