@@ -75,14 +75,15 @@ func (s *Store) sweep(ctx context.Context, cluster *remote.Client, cleanedUp *ti
 	}
 	last, err := remote.Peek(ctx, cluster, files.GetLastCleanup{})
 	if err == nil && !last.Equal(*cleanedUp) {
-		if err = s.forgetGoneBundles(ctx, cluster); err == nil {
+		if err = s.forgetGoneBundles(ctx, cluster, last); err == nil {
 			*cleanedUp = last
 		}
 	}
 	return err
 }
 
-func (s *Store) forgetGoneBundles(ctx context.Context, cluster *remote.Client) error {
+// forgetGoneBundles spares what has been written since the pass. The catalog may not have its bundle yet, and what Remember keeps has none.
+func (s *Store) forgetGoneBundles(ctx context.Context, cluster *remote.Client, pass time.Time) error {
 	var hashes []xet.Hash
 	s.mu.Lock()
 	for k := range s.whole {
@@ -101,5 +102,5 @@ func (s *Store) forgetGoneBundles(ctx context.Context, cluster *remote.Client) e
 			}
 		}
 	}
-	return s.forget(func(e *entry) bool { return gone[e.key.Bundle] })
+	return s.forget(func(e *entry) bool { return gone[e.key.Bundle] && e.written.Before(pass) })
 }
