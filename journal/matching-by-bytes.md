@@ -57,8 +57,20 @@ A mixture of 16 experts with 14 million weights, trained for 30 steps on this ma
 | PEFT's fp32 adapter, one step at 1e-4 | 1.8 | 1.12 | 1.11 | | |
 | An fp32 state with Adam's moments, five steps at 1e-5 | 173.6 | 99.7 | 99.6 | | |
 
-Orbax and Zarr miss the goal of 1.3 here, by costs for each file. Orbax has 50 kB of metadata, which goes inside the commit in base64.
+Orbax and Zarr miss the goal of 1.3 here, by costs for each file. Orbax has 50 kB of metadata, which is about half of its excess before base64.
 Zarr's 220 arrays each have a file of metadata, and each file is announced, listed and asked for on its own, which weighs as much as the patch of a 128 kB array.
+
+The same with experts of 1.2 MB, 247 MB in all, after only two steps of training, so that more weights move:
+
+| Layout | `granary push` sent | Pulled | Pulled after `hf upload` |
+|---|---|---|---|
+| safetensors | 4.91 | 4.74 | 4.57 |
+| Experts fused | 4.89 | 4.72 | **90.5** |
+| Resharded | 4.91 | 4.73 | |
+| Orbax, no compression | 4.96 | 4.73 | **10.7** |
+| Zarr, no compression | 6.28 | **6.43** | |
+
+The two misses after `hf upload` took 14 s each on overloaded cores. The hub's search probably reached its limit of reads or time, which was not checked.
 
 ## Wrong guesses
 
@@ -71,7 +83,7 @@ Zarr's 220 arrays each have a file of metadata, and each file is announced, list
 ## Left
 
 - A transposed or interleaved tensor resembles nothing.
-- After `hf upload`, a large file with thousands of moved tensors exhausts the hub's reads, and the rest of it is pulled whole. Matching by name had no such limit for safetensors. `granary push` is not affected.
+- After `hf upload`, a large file with hundreds of moved tensors can exhaust the hub's reads, and the rest of it is pulled whole. Matching by name had no such limit for safetensors. `granary push` is not affected.
 - After `hf upload`, these small tensors are not stored as patches on arrival if they have moved (Orbax: 24.4 MB), and files under 256 KiB never are.
 - The CPU time of the usual step was not measured. It reads 16 to 128 probes of each side where it read 16, and no longer parses the bases' headers.
 - Whole bytes are not sent by byte planes. The gateway would have to decode them and compress them again, or store 1.0 of their size in place of 0.86, and gateways are what binds a first version.
