@@ -182,7 +182,8 @@ func compareProbes(places []int64, data, base []byte) (share float64, unlike []i
 	var all distances
 	for i, at := range places {
 		d := distancesOf(data[i*probeLen:][:probeLen], base[i*probeLen:])
-		if all = (distances{all.near + d.near, all.far + d.far}); d.gain() < 0 {
+		all = distances{all.near + d.near, all.far + d.far}
+		if d.gain() < 0 {
 			unlike = append(unlike, at)
 		}
 	}

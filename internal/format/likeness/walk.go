@@ -150,7 +150,8 @@ func (w *walk) reach(x sampled, p pairing, seed, direction, room int64) int64 {
 	end := good
 	for at, sum, best := int64(0), 0, 0; at+16 <= n; at += 16 {
 		i := min(direction*at, direction*(at+16)) + (1-direction)/2*n
-		if sum += distancesOf(data[i:i+16], base[i:]).gain(); sum >= best {
+		sum += distancesOf(data[i:i+16], base[i:]).gain()
+		if sum >= best {
 			end, best = good+at+16, sum
 		}
 	}

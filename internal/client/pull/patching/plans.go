@@ -115,7 +115,8 @@ func (p *Plans) ask(ctx context.Context, b *batch, local []namedBase, steps int)
 	for _, f := range b.files {
 		ask.Wanted, sizes = append(ask.Wanted, pullpatch.File{SHA256: f.SHA256, Path: f.Name}), append(sizes, f.Size)
 	}
-	if ask.Held = weightFiles(ctx, local, sizes, b.bases); len(ask.Held) == 0 {
+	ask.Held = weightFiles(ctx, local, sizes, b.bases)
+	if len(ask.Held) == 0 {
 		return pullpatch.Answer{}, nil
 	}
 	return p.hub.Plans(ctx, ask, sizes, steps)
