@@ -2,6 +2,7 @@ package upload
 
 import (
 	"cmp"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -32,9 +33,10 @@ func newStagers(c *remote.Client) *stagers {
 		sending: map[catalog.NodeID]int64{}, shunned: map[catalog.NodeID]time.Time{}}
 }
 
-// ranked lists the stagers that may take a copy of the generation, best first. Its holders (see package kept) come
-// first unless they have failed lately, because they can then turn their staged copies into kept ones by renaming
-// them. For a pack, this node takes the second holder's place. The others are ranked by how busy and how full they are.
+// ranked lists the stagers that may take a copy of the generation, best first. Its keeper (see package kept) comes
+// first unless it has failed lately, because the keeper can then turn its staged copy into a kept one by renaming
+// it. So does this node, for a pack. The others are ranked by how busy and how full they are. The second holder has only
+// a head start among them, or a slow stager would have to take two of every few bundles.
 func (s *stagers) ranked(gen uint64, isPack bool) []remote.Member {
 	holders := kept.Holders(s.cluster.Roster(), gen)
 	all := slices.DeleteFunc(s.cluster.Roster().WithRole(storage.Stager), func(m remote.Member) bool { return m.Lost || m.Draining })
@@ -53,9 +55,9 @@ func (s *stagers) ranked(gen uint64, isPack bool) []remote.Member {
 		case now.Before(s.shunned[m.ID]): // it may only have been late
 			cost += 1 << 50
 		case rank == 0 || isPack && m.ID == s.cluster.Self().ID:
-			return -2
+			return math.MinInt64
 		case rank > 0 && !isPack:
-			return -1
+			return cost*3/4 - 2*largestBuffer
 		}
 		return cost
 	}

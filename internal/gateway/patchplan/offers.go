@@ -32,8 +32,8 @@ const (
 	leastCoding, leastStoring = 400 * time.Millisecond, 1500 * time.Millisecond
 	// A stager takes over a queued bundle if it has no queue itself, and repeats a late one only if it has idle cores.
 	toMove, toRepeat recode.Load = 125, 50
-	// A stager that has to fetch the base has so many times the patience.
-	coldPatience = 3
+	// A stager that answers probes has so many times the patience. It may be waiting for hosts, as any other would.
+	timesIfAwake = 3
 	judgeEvery   = 50 * time.Millisecond
 )
 
@@ -191,8 +191,8 @@ func (p *placing) isMoving(o *offer) bool { return o.stage != unanswered && p.is
 // isStuck reports whether the offer's stager gets on with no bundle at all.
 func (p *placing) isStuck(o *offer) bool {
 	signs, limit := p.signsOf(o.to.Name), patience+roundTrips*p.leaderDelay()
-	if !o.ifHeld && !signs.isSilent {
-		limit *= coldPatience
+	if !signs.isSilent {
+		limit *= timesIfAwake
 	}
 	return min(p.waited(o.since), p.waited(signs.progressed)) > limit
 }

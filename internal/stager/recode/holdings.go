@@ -40,8 +40,9 @@ const holdMethod rpc.Method[[]newest, struct{}] = "/v8/hold"
 const (
 	// liveFor is how long after a step its holders are replaced.
 	liveFor = 6 * time.Hour
-	// settledFor is how long the stagers must have stayed the same before copies move, since most that go are back at once.
-	settledFor = 3 * time.Second
+	// Bases move once the stagers have stayed the same for so long after one has joined, or gone. Most that go are soon back, and
+	// one that was only overloaded must not set all the others copying.
+	joinedFor, goneFor = 3 * time.Second, 20 * time.Second
 	// holdWithin bounds a call to another holder, and fillWithin the work on one bundle.
 	holdWithin, fillWithin = 2 * time.Second, 30 * time.Second
 	// fillsAtOnce share a lookup.
@@ -133,19 +134,25 @@ func (h *holdings) run(ctx context.Context) {
 		if !h.coder.cluster.Has(catalog.StagersKeepTheFeed) {
 			continue
 		}
-		if now := stagerIDs(h.coder.cluster.Roster()); !slices.Equal(now, seen) {
+		now, settledFor := stagerIDs(h.coder.cluster.Roster()), joinedFor
+		if !slices.Equal(now, seen) {
 			seen, seenSince = now, time.Now()
-		} else if !slices.Equal(seen, told) && time.Since(seenSince) > settledFor {
-			told = seen
+		}
+		isOneAway := slices.ContainsFunc(told, func(id catalog.NodeID) bool { return !slices.Contains(seen, id) })
+		if isOneAway {
+			settledFor = goneFor
+		}
+		if !slices.Equal(seen, told) && time.Since(seenSince) > settledFor {
+			told, isOneAway = seen, false
 			h.tellAgain()
 		}
 		for h.isCalm() && ctx.Err() == nil {
 			h.tell(ctx, h.take(h.untold, mostRemembered))
 			some := h.take(h.unfilled, fillsAtOnce)
-			h.fill(ctx, some)
 			if len(some) == 0 {
 				break
 			}
+			h.fill(ctx, slices.DeleteFunc(some, func(b holding) bool { return isOneAway && !h.coder.bundles.Shelf.HasMost(b.Base) }))
 		}
 		h.mu.Lock()
 		if len(h.untold)+len(h.unfilled) == 0 {
