@@ -73,6 +73,9 @@ On separate machines with 10 s between steps, one stager then took 30 CPU s in t
 
 **When it is full.** Runs come round in turn, so keeping the most recent bundles would find none. A newcomer takes the room of a bundle that has missed a step, and otherwise one in eight is let in.
 
+**When the kernel takes pages.** It takes the oldest, which are needed next. By reading, each such bundle was then tried twice, and its successor's new pages pushed out the next one.
+Now `mincore` is asked first, and the store keeps no more than it was left, and tries a sixteenth more every five minutes. A test takes pages away. No run had real pressure.
+
 ## What is left
 
 Of 0.81 CPU s in one stager's profile of a ninth step, decoding took 0.23, SHA-256 0.16, BLAKE3 0.11, checksums 0.06 and encoding 0.03. Work outside the spans took 0.20, mostly for moving packs. SHA-256 ran in sixteen lanes, near its floor.

@@ -15,6 +15,7 @@ import (
 const PollPeerClosed, CloseOnExec, SocketPriority, HugePages, NoHugePages, FreeLazily, PopulateRead, PopulateWrite = 0, 0, 0, 0, 0, 0, 0, 0
 
 func TotalMemory() int64                      { panic(Require()) }
+func IsResident([]byte) bool                  { panic(Require()) }
 func IdleTime() (time.Duration, error)        { return 0, Require() }
 func BytesReceived(int) (uint64, error)       { return 0, Require() }
 func MemoryFile(string) (int, error)          { return -1, Require() }

@@ -38,6 +38,7 @@ type Store struct {
 	order   list.List // of *entry, the oldest first
 	kept    int       // the bytes of the entries' mappings, also of those that are forgotten but still in use
 	writing int       // the bytes that Rooms have
+	yielded int       // how much less it keeps, since the kernel has taken some: see pressure.go
 	spare   [][]byte  // mappings for the next Rooms
 	// lastWait is how long the bundle that was last borrowed had been kept.
 	lastWait time.Duration
@@ -54,9 +55,10 @@ type described struct {
 
 type entry struct {
 	pack.Decoded
-	hash  xet.Hash
-	since time.Time
-	users int // the Store is one of them, until it forgets the entry
+	hash    xet.Hash
+	since   time.Time
+	users   int  // the Store is one of them, until it forgets the entry
+	isTaken bool // the kernel has some of its pages
 }
 
 // New returns a Store that maps at most limit bytes.
@@ -73,7 +75,7 @@ func (s *Store) Borrow(hashes []xet.Hash) (_ pack.Known, release func()) {
 	defer s.mu.Unlock()
 	known, borrowed := pack.Known{}, []*entry(nil)
 	for _, hash := range hashes {
-		if at := s.byHash[hash]; at != nil {
+		if at := s.byHash[hash]; at != nil && !s.dropIfTaken(at.Value.(*entry)) {
 			e := at.Value.(*entry)
 			e.users, s.lastWait = e.users+1, time.Since(e.since)
 			known[hash], borrowed = e.Decoded, append(borrowed, e)
@@ -113,7 +115,7 @@ func (r *Room) Bytes() []byte {
 	defer s.mu.Unlock()
 	replacesKept := slices.ContainsFunc(r.replaces, func(hash xet.Hash) bool { return s.byHash[hash] != nil })
 	isAdmitted := replacesKept || s.kept+s.writing+size <= s.mostKept() || !r.mayPutOff || s.claimsLeftover() || s.letsPush()
-	if !isAdmitted || s.writing+size > s.limit/writingShare {
+	if !isAdmitted || size > s.mostKept() || s.writing+size > s.limit/writingShare {
 		return nil
 	}
 	mapping := s.takeSpare(size)
@@ -144,7 +146,7 @@ func (s *Store) letsPush() bool {
 	return s.misses%pushesOneIn == 0
 }
 
-func (s *Store) mostKept() int { return s.limit - s.limit/writingShare }
+func (s *Store) mostKept() int { return max(s.limit-s.limit/writingShare-s.yielded, 0) }
 
 func (s *Store) takeSpare(size int) (mapping []byte) {
 	if i := slices.IndexFunc(s.spare, func(mapping []byte) bool { return len(mapping) == size }); i >= 0 {
@@ -220,7 +222,7 @@ func (s *Store) keep(hash xet.Hash, table bundle.Table, bytes []byte) {
 	for s.order.Len() > 0 && s.kept+cap(bytes) > s.mostKept() {
 		s.forget(s.order.Front().Value.(*entry).hash)
 	}
-	s.byHash[hash] = s.order.PushBack(&entry{pack.Decoded{Table: table, Bytes: bytes}, hash, time.Now(), 1})
+	s.byHash[hash] = s.order.PushBack(&entry{Decoded: pack.Decoded{Table: table, Bytes: bytes}, hash: hash, since: time.Now(), users: 1})
 	s.kept += cap(bytes)
 }
 
@@ -233,7 +235,10 @@ func (s *Store) forget(hash xet.Hash) {
 
 func (s *Store) letGo(e *entry) {
 	e.users--
-	if e.users == 0 {
+	if e.users == 0 && e.isTaken {
+		s.kept -= cap(e.Bytes)
+		_ = unix.Munmap(e.Bytes[:cap(e.Bytes)])
+	} else if e.users == 0 {
 		s.kept, s.spare = s.kept-cap(e.Bytes), append(s.spare, e.Bytes[:cap(e.Bytes)])
 	}
 }

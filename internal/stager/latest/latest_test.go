@@ -9,6 +9,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"granary/internal/format/bundle"
 	"granary/internal/format/pack"
 	"granary/internal/format/xet"
@@ -88,6 +90,42 @@ func TestRunsFindTheirLastStepsAsFarAsThoseFit(t *testing.T) {
 		// Keeping the most recent ones would find none.
 		if n := found(100, 2*fit, 40, time.Minute); n < fit/3 {
 			t.Errorf("of twice as many as fit, which came more slowly than others before, %d were found", n)
+		}
+	})
+}
+
+func TestAStoreKeepsNoMoreThanTheKernelHasLeftIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const runs, taken = 20, 8
+		s, step := New(32*hugePage), 0
+		defer s.Drop()
+		found := func(steps int) (last int) {
+			for range steps {
+				step, last = step+1, 0
+				for run := range runs {
+					if push(t, s, run, step) {
+						last++
+					}
+				}
+				time.Sleep(time.Second)
+			}
+			return last
+		}
+		found(15)
+		for run := range taken {
+			bytes := s.byHash[versionOf(run, step).hash].Value.(*entry).Bytes
+			must.Do(unix.Madvise(bytes[:cap(bytes)], unix.MADV_DONTNEED))
+		}
+		for range 10 {
+			if n := found(1); n > runs-taken || n < runs-taken-2 || s.mapped() > (runs-taken+2)*hugePage {
+				t.Fatalf("in step %d, %d were found in %d bytes", step, n, s.mapped())
+			}
+		}
+		for range regainedShare {
+			s.regain()
+		}
+		if n := found(15); n != runs {
+			t.Errorf("once there was memory again, %d were found", n)
 		}
 	})
 }

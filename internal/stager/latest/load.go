@@ -60,6 +60,7 @@ func (s *Store) Run(ctx context.Context, loader Loader) {
 			}
 			loaders.Wait()
 		case <-tick:
+			s.regain()
 			s.dropBefore(time.Now().Add(-keptFor))
 		case <-ctx.Done():
 		}
