@@ -7,7 +7,7 @@ tenants, and ended 0.6 to 2.3 s after the median. Nothing could take its bundles
 
 ## Choices
 
-**Two holders, by rendezvous for each base.** A third would not fit: a stager of the full layout has 21 GB for 7 GB of bases. Uploads put two of their three staged copies on the holders, so the extra one is a rename.
+**Two holders, by rendezvous for each base.** A third would not fit: a stager of the full layout has 21 GB for 7 GB of bases. Uploads put a staged copy on the keeper, and one on the second holder unless that is busy, so the extra copy is usually a rename.
 
 | Who codes a bundle | Why, or why not |
 |---|---|
@@ -23,7 +23,7 @@ A bundle whose previous version is in memory costs 0.4 of one that is not. So th
 **A late bundle is coded twice,** after twice the usual time, or 0.5 s in which its stager answers no probe. The second `RecordPack` is like any bundle that is sent again, and the feed keeps one record.
 At first any stager with a free place took such a bundle. On a machine whose cores were all busy, that repeated 6% of the calm steps' bundles. It now needs idle cores, within a budget of one in five.
 
-**A stager that lacks the base says so,** and is made to fetch it only if no other gets on for 1.5 s. So an added stager gets no work until it is filled.
+**A stager that lacks the base says so,** and is made to fetch it only if no other gets on for 1.5 s, or for 4.5 s if that one answers probes. So an added stager gets no work until it is filled.
 
 **Holders fill each other between steps.** The one that made a patch tells the other, which fetches what it lacks to read that bundle. That one rule covers bases, packs and chains. It costs one more copy of the patch in each step.
 Extra copies that gave way before everything else would never get room, since old packs fill a shelf in time. So packs that a run has left behind go before them.
@@ -61,8 +61,23 @@ All stagers share those cores and get five bundles each, so the run shows little
 
 The second run was before repeats needed idle cores. Its seven calm steps coded 10 of 169 bundles twice and moved 15, and two of them had large fills.
 
+## What separate machines showed
+
+With 5 stagers and 35 GB, the first version of all this made the first push 303 s in place of 136. Four calm steps of six ended 0.1 to 0.2 s after the last rank had read, but two ended 5.0 and 10.7 s after it, against 0.2 to 1.6 before.
+That run's logs were lost, and its tenants were worse. Reading the code gave three faults that fit, and the model has none of them:
+
+| Fault | Change |
+|---|---|
+| Two of a bundle's three copies were bound to its holders, so a slow stager got twice as many as before | The second holder has only a head start |
+| A pack that waited 1.5 s for a top-up made all its bundles look stuck. Each was repeated, and then forced on stagers without its base | The longer patience for a stager that answers, and idle cores for repeats |
+| A stager that was down for 3 s had all its bases copied to the others | That waits for 20 s |
+
+Staging there is in memory, so the extra copies also take 6 GB from the latest versions.
+
 ## Left
 
 - Nothing here has been measured at full size yet.
+- An extra copy that the first version's surge has evicted is filled only after the first step.
+- A step now waits for its bases' top-ups, where the gateway used to stage such a bundle plain after 1.5 s.
 - A commit still tops up first if a host of a base is down. Counting the holders' copies would end that, but they would have to be synced, known to the catalog, and unable to give way.
 - `hf upload` still goes to the keeper alone. Its gateway has the bytes, and stages them plain if the patch is late.
