@@ -63,8 +63,17 @@ The second run was before repeats needed idle cores. Its seven calm steps coded 
 
 ## What separate machines showed
 
-With 5 stagers and 35 GB, the first version of all this made the first push 303 s in place of 136. Four calm steps of six ended 0.1 to 0.2 s after the last rank had read, but two ended 5.0 and 10.7 s after it, against 0.2 to 1.6 before.
-That run's logs were lost, and its tenants were worse. Reading the code gave three faults that fit, and the model has none of them:
+These are single runs of 35 GB on 26 machines, with 5 stagers of 8 cores and a rough fleet. Their tenants differed, and the third had other machines.
+
+| | One holder | Two (`d9b41de6`) | Two, again (`b982b4ea`) |
+|---|---|---|---|
+| The first push, s | 136 | 303 | 73 |
+| From the last rank's reading to the last stored bundle, s | 0.8, 1.6, 0.2, 0.4, 0.2, 0.2 | 0.1, 0.2, 0.1, **5.0**, 0.15, **10.7** | 0.1 to 0.3 in all ten, with a slow and a paused stager too |
+
+In the third run, the steps with a slow and a paused stager took 0.91 and 1.17 times a calm one. But the slowest rank bound every step, and the stagers had time to spare, so that says little of a backlog.
+A pack held 8 bundles. Eight calm steps coded 146 of about 4,200 bundles twice. The first step had stagers send 41 times the patch, for the fills.
+
+The second run's logs were lost. Most likely one of its stagers was starved. Reading the code gave three faults that fit, and the model shows none of them. These changes came after all three runs, and are not measured:
 
 | Fault | Change |
 |---|---|
@@ -72,11 +81,11 @@ That run's logs were lost, and its tenants were worse. Reading the code gave thr
 | A pack that waited 1.5 s for a top-up made all its bundles look stuck. Each was repeated, and then forced on stagers without its base | The longer patience for a stager that answers, and idle cores for repeats |
 | A stager that was down for 3 s had all its bases copied to the others | That waits for 20 s |
 
-Staging there is in memory, so the extra copies also take 6 GB from the latest versions.
+We also suspected memory, since staging there is on tmpfs and the extra copies take 6 GB more. The third run showed no such pressure.
 
 ## Left
 
-- Nothing here has been measured at full size yet.
+- Nothing here has been measured at 140 GB, and no dead or added stager on separate machines.
 - An extra copy that the first version's surge has evicted is filled only after the first step.
 - A step now waits for its bases' top-ups, where the gateway used to stage such a bundle plain after 1.5 s.
 - A commit still tops up first if a host of a base is down. Counting the holders' copies would end that, but they would have to be synced, known to the catalog, and unable to give way.
