@@ -76,6 +76,12 @@ On separate machines with 10 s between steps, one stager then took 30 CPU s in t
 **When the kernel takes pages.** It takes the oldest, which are needed next. By reading, each such bundle was then tried twice, and its successor's new pages pushed out the next one.
 Now `mincore` is asked first, and the store keeps no more than it was left, and tries a sixteenth more every five minutes. A test takes pages away. No run had real pressure.
 
+## On separate machines
+
+One run had five stagers with 7 GB each, and ten steps. In the calm steps after the first, 89 to 98% of the bundles began from memory, and the median stager took 1.9 to 3.0 CPU s/GB during the push.
+With the work between steps that was 3.0, where the run at full size had 4.7. Stagers sent 10.8 times the patch. **The goals of 1.5 times the floor and 10 times the patch are missed,** at 1.95 and 10.8.
+The last bundle was stored 0.1 to 0.3 s after the last rank had read, though that rank was a slow one.
+
 ## What is left
 
 Of 0.81 CPU s in one stager's profile of a ninth step, decoding took 0.23, SHA-256 0.16, BLAKE3 0.11, checksums 0.06 and encoding 0.03. Work outside the spans took 0.20, mostly for moving packs. SHA-256 ran in sixteen lanes, near its floor.
