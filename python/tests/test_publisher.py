@@ -339,3 +339,24 @@ def test_a_killed_trainer_commits_nothing_and_leaves_no_program(cluster, repo):
         assert trainer.wait() == -9
         assert select.select([program], [], [], 60)[0] == [program]
     assert titles(cluster, repo)[0] == "Step 1"
+
+
+FORKING_TRAINER = """
+import os, sys, torch, granary
+heard, told = os.pipe()
+def tensors():
+    yield "first", torch.ones(1 << 16)
+    os.close(told)
+    assert os.wait()[1] == 0
+with granary.Publisher(sys.argv[1]) as publisher:
+    if os.fork() == 0:
+        os.close(told)
+        os.read(heard, 1)
+        sys.exit()  # It leaves the with block in the middle of its parent's step.
+    publisher.publish(tensors())
+"""
+
+
+def test_a_forked_process_that_ends_leaves_the_step_alone(cluster, repo):
+    subprocess.run([sys.executable, "-c", FORKING_TRAINER, repo], check=True)
+    assert_same(committed(cluster, repo, "main"), {"first": torch.ones(1 << 16)})

@@ -2,6 +2,7 @@
 
 import contextlib
 import logging
+import os
 import select
 import threading
 import weakref
@@ -79,7 +80,8 @@ class Publisher:
         self._steps, self._spare = 0, 0  # The other memory has the last step that was committed.
         self._last: tuple[Pending, threading.Thread] | None = None
         self._memories, self._process = [Memory(), Memory()], Process("publish")
-        self._release = weakref.finalize(self, _release, self._process, self._memories)
+        self._owner = os.getpid()
+        self._release = weakref.finalize(self, _release, self._owner, self._process, self._memories)
         self._release.atexit = False
         self._is_pushing = False
         try:
@@ -178,7 +180,7 @@ class Publisher:
                 self._ranks.forget(name)
 
     def _settle(self) -> None:
-        if self._last:
+        if self._last and os.getpid() == self._owner:
             pending, thread = self._last
             thread.join()
             self._last = None
@@ -186,7 +188,9 @@ class Publisher:
                 pending.result()
 
 
-def _release(process: Process, memories: list[Memory]) -> None:
+def _release(owner: int, process: Process, memories: list[Memory]) -> None:
+    if os.getpid() != owner:  # A forked process has the same pages, and freeing them would turn its parent's step into zeros.
+        return
     process.close()
     while memories:
         memories.pop().close()
