@@ -245,3 +245,18 @@ def test_a_commit_that_is_no_checkpoint_is_passed_over(cluster, trainer, caplog)
 def test_a_wrong_name_fails_at_once(cluster, repo):
     with pytest.raises(granary.GranaryError, match=f"cannot follow revision main of {repo}"):
         granary.Follower(repo)
+
+
+def test_a_model_that_ties_tensors_takes_them_only_while_they_are_equal(trainer):
+    shared = torch.zeros(500, 64)
+    model, equal = {"embed": shared, "head": shared}, torch.randn(500, 64)
+    commit = trainer.push({"embed": equal, "head": equal}, files=1)
+    with granary.Follower(trainer.repo) as follower:
+        update_to(follower, commit).apply(model)
+        for version in {"embed": equal} | stepped({"head": equal}), stepped({"embed": equal, "head": equal}):
+            with pytest.raises(granary.TensorError, match="ties"):
+                update_to(follower, trainer.push(version, files=1)).apply(model)
+            assert torch.equal(shared, equal)
+        equal = stepped({"both": equal})["both"]  # The refused steps have left the two with different indices.
+        update_to(follower, trainer.push({"embed": equal, "head": equal}, files=1)).apply(model)
+        assert torch.equal(shared, equal)

@@ -43,6 +43,7 @@ class Update:
         self._is_lent: bool = message["lent"]
         self._is_applied = False
         self._aliases: dict[str, str] = message["aliases"]
+        self._unchanged: list[str] = message.get("unchanged", [])
         files = _map_all(descriptors)
         changes = {change["name"]: _read_change(change, files[change["file"]]) for change in message["changes"]}
         self._changes: dict[str, _Change] | None = changes
@@ -100,19 +101,23 @@ class Update:
 
     def _match(self, changes: Mapping[str, _Change], targets: Mapping[str, torch.Tensor]) -> list[tuple[torch.Tensor, _Change]]:
         """Pairs each change with the tensors that have its name, or a name that is tied to that."""
-        names = {name: [name] for name in changes}
+        names = {name: [name] for name in [*changes, *self._unchanged]}
         for alias, name in self._aliases.items():
             names.get(name, []).append(alias)
-        pairs = []
+        pairs: dict[object, tuple[str, torch.Tensor, _Change]] = {}
         for name, change in changes.items():
             found = {known: targets[known] for known in names[name] if known in targets}
             if not found:
                 raise TensorError(f"Commit {self.commit[:12]} has the tensor {name!r}, and the model does not.")
             for known, target in found.items():
                 _check_fit(known, target, change)
-            distinct = {(target.device, target.data_ptr(), target.stride()): target for target in found.values()}
-            pairs += [(target, change) for target in distinct.values()]
-        return pairs
+                first = pairs.setdefault(_place(target), (known, target, change))
+                _check_tie(*first, known, change)
+        for name in self._unchanged:
+            for known in names[name]:
+                if _is_plain(targets.get(known)) and (tied := pairs.get(_place(targets[known]))):
+                    _check_tie(*tied, known, None)
+        return [(target, change) for _, target, change in pairs.values()]
 
 
 def _map_all(descriptors: list[int]) -> list[mmap.mmap]:
@@ -144,8 +149,33 @@ def _view(file: mmap.mmap, offset: int, count: int, width: int) -> torch.Tensor:
     return torch.frombuffer(file, dtype=_BITS[width], count=count, offset=offset) if count else torch.empty(0, dtype=_BITS[width])
 
 
+def _is_plain(target: object) -> bool:
+    return isinstance(target, torch.Tensor) and type(target.data) is torch.Tensor and not target.is_meta and target.layout == torch.strided
+
+
+def _place(target: torch.Tensor) -> object:
+    """Is the same for tensors that are tied."""
+    return target.device, target.data_ptr(), target.dtype, target.shape, target.stride()
+
+
+def _check_tie(name: str, target: torch.Tensor, change: _Change, other_name: str, other: _Change | None) -> None:
+    """A commit may have the two names apart, but they must then come out equal."""
+    if other is change or other and _is_same(change.indices, other.indices) and torch.equal(change.bits, other.bits):
+        return
+    ours, theirs = (target.detach().view(change.bits.dtype).clone() for _ in range(2))
+    _put(ours, change)
+    if other:
+        _put(theirs, other)
+    if not torch.equal(ours, theirs):
+        raise TensorError(f"The model ties {other_name!r} to {name!r}, and they differ in the commit.")
+
+
+def _is_same(a: torch.Tensor | None, b: torch.Tensor | None) -> bool:
+    return a is b if a is None or b is None else torch.equal(a, b)
+
+
 def _check_fit(name: str, target: torch.Tensor, change: _Change) -> None:
-    if not isinstance(target, torch.Tensor) or type(target.data) is not torch.Tensor or target.is_meta or target.layout != torch.strided:
+    if not _is_plain(target):
         raise TensorError(f"The model's {name!r} is not a plain tensor in memory. Use changes() for one that is sharded or packed.")
     if target.shape != change.shape or target.dtype != change.dtype:
         raise TensorError(f"The tensor {name!r} is {change.dtype} {list(change.shape)} in the commit, and {target.dtype} {list(target.shape)} in the model.")

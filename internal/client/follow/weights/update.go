@@ -22,6 +22,8 @@ type Update struct {
 	Aliases map[string]string `json:"aliases"`
 	IsLent  bool              `json:"lent"` // some of the files are the copy's own
 	Files   []*os.File        `json:"-"`    // They are open only for reading.
+
+	Unchanged []string `json:"unchanged,omitempty"` // the commit's other tensors, which a model may have tied to changed ones
 }
 
 // Change is the values of some or all of a tensor's elements. They are Size bytes of one of the files.
@@ -88,6 +90,7 @@ func (v *version) update(changed []changes.Set) (_ *Update, err error) {
 				})
 			}
 		default:
+			u.Unchanged = append(u.Unchanged, t.Name)
 			continue
 		}
 		u.Changes = append(u.Changes, c)
