@@ -260,3 +260,19 @@ def test_a_model_that_ties_tensors_takes_them_only_while_they_are_equal(trainer)
         equal = stepped({"both": equal})["both"]  # The refused steps have left the two with different indices.
         update_to(follower, trainer.push({"embed": equal, "head": equal}, files=1)).apply(model)
         assert torch.equal(shared, equal)
+
+
+def test_a_module_whose_state_dict_has_copies_is_refused(trainer):
+    model = torch.nn.BatchNorm1d(8)
+    version = {name: tensor + 1 for name, tensor in model.state_dict().items()}
+    before = {name: tensor.clone() for name, tensor in model.state_dict().items()}
+    hook = model.register_state_dict_post_hook(lambda _, state, *__: state.update(bias=state["bias"].clone()))
+    commit = trainer.push(version, files=1)
+    with granary.Follower(trainer.repo) as follower:
+        update = update_to(follower, commit)
+        with pytest.raises(granary.TensorError, match="copy of 'bias'"):
+            update.apply(model)
+        assert_same(model.state_dict(), before)
+        hook.remove()
+        update.apply(model)
+        assert_same(model.state_dict(), version)

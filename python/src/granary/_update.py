@@ -54,9 +54,9 @@ class Update:
 
     def apply(self, model: torch.nn.Module | Mapping[str, torch.Tensor]) -> None:
         """Changes the model's tensors where they are. If one is missing, or has another shape or type, it raises TensorError and changes none."""
-        targets = model.state_dict() if isinstance(model, torch.nn.Module) else model
         try:
-            pairs = self._match(self._hold(), targets)
+            changes = self._hold()
+            pairs = self._match(changes, self._tensors_of(model) if isinstance(model, torch.nn.Module) else model)
         except TensorError as refusal:
             self._say(do="refused", why=str(refusal))
             raise
@@ -98,6 +98,16 @@ class Update:
 
     def _retire(self) -> None:
         self._changes = None
+
+    def _tensors_of(self, module: torch.nn.Module) -> dict[str, torch.Tensor]:
+        """A state_dict may make its tensors anew at each call, and writing to those would not change the module."""
+        targets = module.state_dict(keep_vars=True)
+        doubtful = [name for name in [*self.shapes, *self._aliases] if not isinstance(found := targets.get(name), torch.nn.Parameter) and _is_plain(found)]
+        again = module.state_dict(keep_vars=True) if doubtful else {}
+        for name in doubtful:
+            if _place(again[name]) != _place(targets[name]):
+                raise TensorError(f"The model's state_dict has only a copy of {name!r}. Use changes(), or give apply the tensors themselves.")
+        return targets
 
     def _match(self, changes: Mapping[str, _Change], targets: Mapping[str, torch.Tensor]) -> list[tuple[torch.Tensor, _Change]]:
         """Pairs each change with the tensors that have its name, or a name that is tied to that."""
