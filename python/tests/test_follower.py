@@ -276,3 +276,16 @@ def test_a_module_whose_state_dict_has_copies_is_refused(trainer):
         hook.remove()
         update.apply(model)
         assert_same(model.state_dict(), version)
+
+
+def test_a_second_model_that_has_missed_an_update_gets_it_with_the_next(trainer, started):
+    version, follower, first = started
+    second = {name: tensor.clone() for name, tensor in version.items()}
+    update = update_to(follower, trainer.push(version := stepped(version)))
+    update.apply(first)
+    with pytest.raises(granary.TensorError):
+        update.apply({})
+    update = update_to(follower, trainer.push(version := stepped(version)))
+    update.apply(second)
+    assert_same(second, version)
+    assert_has_only(update_to(follower, trainer.push(after := stepped(version))), version, after)

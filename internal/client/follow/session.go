@@ -16,7 +16,7 @@ const mostWarnings = 16
 
 // request is what a process says. Only "next" and "borrow" are answered.
 type request struct {
-	Do  string `json:"do"` // one of "next", "applied", "refused" and "borrow": see weights.Reader
+	Do  string `json:"do"` // one of "next", "applied", "refused", "missed" and "borrow": see weights.Reader
 	Why string `json:"why"`
 }
 
@@ -81,6 +81,8 @@ func (s *session) answer(ctx context.Context, r request) error {
 		s.reader.Applied()
 	case "refused":
 		s.reader.Refused(r.Why)
+	case "missed":
+		s.reader.Missed()
 	case "borrow":
 		return s.channel.Send(message{Borrowed: new(s.reader.BorrowAgain())})
 	default:

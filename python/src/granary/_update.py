@@ -42,6 +42,7 @@ class Update:
         self._say, self._borrow = say, borrow
         self._is_lent: bool = message["lent"]
         self._is_applied = False
+        self._has_left_a_model_behind = False  # It has been applied, and a further use has not ended.
         self._aliases: dict[str, str] = message["aliases"]
         self._unchanged: list[str] = message.get("unchanged", [])
         files = _map_all(descriptors)
@@ -86,6 +87,7 @@ class Update:
     def _hold(self) -> dict[str, _Change]:
         """Returns the changes. Those that are lent from the follower's own copy stay as they are until _finish."""
         changes = self._current()
+        self._has_left_a_model_behind |= self._is_applied
         if self._is_applied and self._is_lent and not self._borrow():
             raise GranaryError(f"The update to commit {self.commit} has been applied, and its tensors have since been overwritten by a later commit's.")
         self._is_applied = False
@@ -93,11 +95,13 @@ class Update:
 
     def _finish(self) -> None:
         self._current()
-        self._is_applied = True
+        self._is_applied, self._has_left_a_model_behind = True, False
         self._say(do="applied")
 
     def _retire(self) -> None:
         self._changes = None
+        if self._has_left_a_model_behind:
+            self._say(do="missed")
 
     def _tensors_of(self, module: torch.nn.Module) -> dict[str, torch.Tensor]:
         """A state_dict may make its tensors anew at each call, and writing to those would not change the module."""

@@ -172,6 +172,11 @@ func (r *Reader) Applied() {
 // Refused says why the model could not take the last update. That counts once the reader gives it up, since it may yet build another model.
 func (r *Reader) Refused(why string) { r.change(func() { r.refusal = errors.New(why) }) }
 
+// Missed says that some model lacks an update that another has applied. The next update then has every tensor.
+func (r *Reader) Missed() {
+	r.change(func() { r.applied = &backlog{commit: r.applied.commit, isAll: true} })
+}
+
 // BorrowAgain lends the last update's files once more, and reports whether they are still as they were.
 func (r *Reader) BorrowAgain() (ok bool) {
 	r.change(func() {
