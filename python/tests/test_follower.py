@@ -1,5 +1,8 @@
 """What a Follower hands over, and what that does to a model."""
 
+import multiprocessing
+import os
+import sys
 from itertools import pairwise
 
 import pytest
@@ -289,3 +292,11 @@ def test_a_second_model_that_has_missed_an_update_gets_it_with_the_next(trainer,
     update.apply(second)
     assert_same(second, version)
     assert_has_only(update_to(follower, trainer.push(after := stepped(version))), version, after)
+
+
+def test_a_forked_worker_keeps_no_weights(started):
+    assert shared_memory(os.getpid())
+    worker = multiprocessing.get_context("fork").Process(target=lambda: sys.exit(len(shared_memory(os.getpid()))))
+    worker.start()
+    worker.join()
+    assert worker.exitcode == 0

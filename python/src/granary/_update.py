@@ -4,6 +4,7 @@ import contextlib
 import math
 import mmap
 import os
+import weakref
 from collections.abc import Callable, Iterator, Mapping
 from typing import Any, NamedTuple
 
@@ -48,6 +49,7 @@ class Update:
         files = _map_all(descriptors)
         changes = {change["name"]: _read_change(change, files[change["file"]]) for change in message["changes"]}
         self._changes: dict[str, _Change] | None = changes
+        _updates.add(self)
         self.shapes = {name: change.shape for name, change in changes.items()}
 
     def __repr__(self) -> str:
@@ -132,6 +134,18 @@ class Update:
                 if _is_plain(targets.get(known)) and (tied := pairs.get(_place(targets[known]))):
                     _check_tie(*tied, known, None)
         return [(target, change) for _, target, change in pairs.values()]
+
+
+_updates: weakref.WeakSet[Update] = weakref.WeakSet()
+
+
+def _drop_updates() -> None:
+    for inherited in list(_updates):
+        inherited._changes = None
+
+
+# A forked worker would otherwise keep a whole copy of the weights for as long as it lives.
+os.register_at_fork(after_in_child=_drop_updates)
 
 
 def _map_all(descriptors: list[int]) -> list[mmap.mmap]:
