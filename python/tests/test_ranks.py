@@ -84,9 +84,30 @@ def one_ranks_failure_reaches_all(repo):
     assert Cluster(os.environ["HF_ENDPOINT"], os.environ["HF_TOKEN"], None).api(f"/models/{repo}")["sha"] == last.result()
 
 
+def the_ranks_go_on_together_after_one_has_failed(repo):
+    mesh = init_device_mesh("cpu", (4,))
+    for is_spread in [False]:
+        errors = 0
+        with granary.Publisher(repo, group=dist.group.WORLD, timeout=60) as publisher:
+            for step in range(4):
+                whole = torch.full((8,), step)
+                tensor = None if (step, dist.get_rank()) == (0, 1) else spread(whole, mesh, Shard(0)) if is_spread else whole
+                try:
+                    pending = publisher.publish({"a": tensor})
+                except granary.GranaryError:
+                    errors += 1
+            check(repo, pending, {"a": whole})
+        assert errors == 1
+
+
 if __name__ == "__main__":
     dist.init_process_group("gloo")
-    for scene in [each_rank_sends_its_own_files_as_patches, any_placement_is_gathered_although_some_ranks_have_no_file, one_ranks_failure_reaches_all]:
+    for scene in [
+        each_rank_sends_its_own_files_as_patches,
+        any_placement_is_gathered_although_some_ranks_have_no_file,
+        one_ranks_failure_reaches_all,
+        the_ranks_go_on_together_after_one_has_failed,
+    ]:
         scene(sys.argv[1])
     dist.barrier()
     dist.destroy_process_group()

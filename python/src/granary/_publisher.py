@@ -102,12 +102,17 @@ class Publisher:
             raise GranaryError("The Publisher is closed.")
         self._steps += 1
         name = f"{self._ranks.run}-{self._steps}" if self._ranks else ""
+        is_settling = False
         try:
             contents = _contents_of(files or {})
+            is_settling = True
             self._settle()
+            is_settling = False
             last_files = self._copy(name, "Publish weights" if step is None else f"Step {step}", tensors, contents)
         except BaseException as error:
             if self._ranks:
+                if is_settling and isinstance(error, GranaryError):
+                    self._ranks.report_skipping(name)
                 self._ranks.report_failure(name, error)
             raise
         pending = Pending()
@@ -164,6 +169,8 @@ class Publisher:
             while self._ranks and not failure and not answers.poll(_MILLISECONDS_BETWEEN_LOOKS):
                 if failure := self._ranks.failure(name):
                     self._process.send({"abandon": True})
+                    # This rank has had the earlier error. If it left out the next step to raise this one, the ranks would take turns for ever.
+                    pending._was_seen = self._ranks.was_skipped(name)
             outcome, _ = self._process.receive()
             self._is_pushing = False
             if "error" in outcome:

@@ -22,6 +22,13 @@ class Ranks:
     def report_failure(self, step: str, why: BaseException) -> None:
         self._store.compare_set(f"granary/{step}/failure", "", f"rank {self._rank} failed: {str(why) or repr(why)}")
 
+    def report_skipping(self, step: str) -> None:
+        """Precedes the failure of a rank that leaves a step out only to raise the error of the step before."""
+        self._store.set(f"granary/{step}/skipped", "")
+
+    def was_skipped(self, step: str) -> bool:
+        return bool(self._store.check([f"granary/{step}/skipped"]))
+
     def failure(self, step: str) -> str | None:
         """Returns the first that a rank has reported."""
         key = f"granary/{step}/failure"
