@@ -86,7 +86,7 @@ def one_ranks_failure_reaches_all(repo):
 
 def the_ranks_go_on_together_after_one_has_failed(repo):
     mesh = init_device_mesh("cpu", (4,))
-    for is_spread in [False]:
+    for is_spread in [False, True]:
         errors = 0
         with granary.Publisher(repo, group=dist.group.WORLD, timeout=60) as publisher:
             for step in range(4):

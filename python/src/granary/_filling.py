@@ -59,6 +59,8 @@ class Filling:
 
     def _add(self, entry: Entry, tensor: torch.Tensor, lasts: bool) -> None:
         if isinstance(tensor, DTensor):
+            if self._exchange:
+                self._exchange.meet()
             if self._exchange and self._exchange.takes(tensor):
                 self._exchange.add(entry, tensor, lasts)
                 return

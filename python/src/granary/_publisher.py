@@ -1,6 +1,7 @@
 """Commits a trainer's tensors from memory. internal/client/publish is the other end, and lists the messages."""
 
 import contextlib
+import functools
 import logging
 import os
 import select
@@ -76,7 +77,7 @@ class Publisher:
         self._rank, self._size = (group.rank(), group.size()) if group else (0, 1)
         if self._size > _MOST_RANKS or not 0 < timeout <= 24 * 3600 or dtype and not dtype.is_floating_point:
             raise ValueError(f"a group may have {_MOST_RANKS} ranks, the timeout must be over zero and at most a day, and dtype must be floating-point")
-        self._group, self._ranks, self._planner = group, Ranks(group) if group else None, Planner(self._size, dtype)
+        self._group, self._ranks, self._planner = group, Ranks(group, timeout) if group else None, Planner(self._size, dtype)
         self._steps, self._spare = 0, 0  # The other memory has the last step that was committed.
         self._last: tuple[Pending, threading.Thread] | None = None
         self._memories, self._process = [Memory(), Memory()], Process("publish")
@@ -144,7 +145,7 @@ class Publisher:
         if self._is_pushing:  # The wait for its answer was broken off, so it may still be reading the memory.
             self._release()
             raise ProcessDied("The granary process has ended, or was cut off in the middle of a step.")
-        exchange = Exchange(self._group) if self._group else None
+        exchange = Exchange(self._group, functools.partial(self._ranks.meet, name)) if self._group and self._ranks else None
         filling = Filling(self._memories[self._spare], announce, self._rank, self._size, exchange)
         self._is_pushing = True
         self._process.send({"begin": {"name": name, "title": title}})

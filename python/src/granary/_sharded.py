@@ -3,8 +3,9 @@
 One exchange serves a file of each rank, so all links are busy at once, and each byte crosses once. `full_tensor` would send it to every rank.
 """
 
+import functools
 import math
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 
 import torch
@@ -31,7 +32,8 @@ class _Rows:
 class Exchange:
     """Every rank of the group makes the same calls."""
 
-    def __init__(self, group: dist.ProcessGroup) -> None:
+    def __init__(self, group: dist.ProcessGroup, meet: Callable[[], None]) -> None:
+        self.meet = functools.cache(meet)  # with the other ranks, before the first collective
         self._group, self._rank = group, group.rank()
         self._ranks = {rank: i for i, rank in enumerate(dist.get_process_group_ranks(group))}
         self._holders: dict[object, list[int] | None] = {}
