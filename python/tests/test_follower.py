@@ -1,5 +1,8 @@
 """What a Follower hands over, and what that does to a model."""
 
+import multiprocessing
+import os
+import sys
 from itertools import pairwise
 
 import pytest
@@ -245,3 +248,55 @@ def test_a_commit_that_is_no_checkpoint_is_passed_over(cluster, trainer, caplog)
 def test_a_wrong_name_fails_at_once(cluster, repo):
     with pytest.raises(granary.GranaryError, match=f"cannot follow revision main of {repo}"):
         granary.Follower(repo)
+
+
+def test_a_model_that_ties_tensors_takes_them_only_while_they_are_equal(trainer):
+    shared = torch.zeros(500, 64)
+    model, equal = {"embed": shared, "head": shared}, torch.randn(500, 64)
+    commit = trainer.push({"embed": equal, "head": equal}, files=1)
+    with granary.Follower(trainer.repo) as follower:
+        update_to(follower, commit).apply(model)
+        for version in {"embed": equal} | stepped({"head": equal}), stepped({"embed": equal, "head": equal}):
+            with pytest.raises(granary.TensorError, match="ties"):
+                update_to(follower, trainer.push(version, files=1)).apply(model)
+            assert torch.equal(shared, equal)
+        equal = stepped({"both": equal})["both"]  # The refused steps have left the two with different indices.
+        update_to(follower, trainer.push({"embed": equal, "head": equal}, files=1)).apply(model)
+        assert torch.equal(shared, equal)
+
+
+def test_a_module_whose_state_dict_has_copies_is_refused(trainer):
+    model = torch.nn.BatchNorm1d(8)
+    version = {name: tensor + 1 for name, tensor in model.state_dict().items()}
+    before = {name: tensor.clone() for name, tensor in model.state_dict().items()}
+    hook = model.register_state_dict_post_hook(lambda _, state, *__: state.update(bias=state["bias"].clone()))
+    commit = trainer.push(version, files=1)
+    with granary.Follower(trainer.repo) as follower:
+        update = update_to(follower, commit)
+        with pytest.raises(granary.TensorError, match="copy of 'bias'"):
+            update.apply(model)
+        assert_same(model.state_dict(), before)
+        hook.remove()
+        update.apply(model)
+        assert_same(model.state_dict(), version)
+
+
+def test_a_second_model_that_has_missed_an_update_gets_it_with_the_next(trainer, started):
+    version, follower, first = started
+    second = {name: tensor.clone() for name, tensor in version.items()}
+    update = update_to(follower, trainer.push(version := stepped(version)))
+    update.apply(first)
+    with pytest.raises(granary.TensorError):
+        update.apply({})
+    update = update_to(follower, trainer.push(version := stepped(version)))
+    update.apply(second)
+    assert_same(second, version)
+    assert_has_only(update_to(follower, trainer.push(after := stepped(version))), version, after)
+
+
+def test_a_forked_worker_keeps_no_weights(started):
+    assert shared_memory(os.getpid())
+    worker = multiprocessing.get_context("fork").Process(target=lambda: sys.exit(len(shared_memory(os.getpid()))))
+    worker.start()
+    worker.join()
+    assert worker.exitcode == 0

@@ -1,7 +1,9 @@
 """Commits a trainer's tensors from memory. internal/client/publish is the other end, and lists the messages."""
 
 import contextlib
+import functools
 import logging
+import os
 import select
 import threading
 import weakref
@@ -75,11 +77,12 @@ class Publisher:
         self._rank, self._size = (group.rank(), group.size()) if group else (0, 1)
         if self._size > _MOST_RANKS or not 0 < timeout <= 24 * 3600 or dtype and not dtype.is_floating_point:
             raise ValueError(f"a group may have {_MOST_RANKS} ranks, the timeout must be over zero and at most a day, and dtype must be floating-point")
-        self._group, self._ranks, self._planner = group, Ranks(group) if group else None, Planner(self._size, dtype)
+        self._group, self._ranks, self._planner = group, Ranks(group, timeout) if group else None, Planner(self._size, dtype)
         self._steps, self._spare = 0, 0  # The other memory has the last step that was committed.
         self._last: tuple[Pending, threading.Thread] | None = None
         self._memories, self._process = [Memory(), Memory()], Process("publish")
-        self._release = weakref.finalize(self, _release, self._process, self._memories)
+        self._owner = os.getpid()
+        self._release = weakref.finalize(self, _release, self._owner, self._process, self._memories)
         self._release.atexit = False
         self._is_pushing = False
         try:
@@ -100,12 +103,17 @@ class Publisher:
             raise GranaryError("The Publisher is closed.")
         self._steps += 1
         name = f"{self._ranks.run}-{self._steps}" if self._ranks else ""
+        is_settling = False
         try:
             contents = _contents_of(files or {})
+            is_settling = True
             self._settle()
+            is_settling = False
             last_files = self._copy(name, "Publish weights" if step is None else f"Step {step}", tensors, contents)
         except BaseException as error:
             if self._ranks:
+                if is_settling and isinstance(error, GranaryError):
+                    self._ranks.report_skipping(name)
                 self._ranks.report_failure(name, error)
             raise
         pending = Pending()
@@ -137,7 +145,7 @@ class Publisher:
         if self._is_pushing:  # The wait for its answer was broken off, so it may still be reading the memory.
             self._release()
             raise ProcessDied("The granary process has ended, or was cut off in the middle of a step.")
-        exchange = Exchange(self._group) if self._group else None
+        exchange = Exchange(self._group, functools.partial(self._ranks.meet, name)) if self._group and self._ranks else None
         filling = Filling(self._memories[self._spare], announce, self._rank, self._size, exchange)
         self._is_pushing = True
         self._process.send({"begin": {"name": name, "title": title}})
@@ -162,6 +170,8 @@ class Publisher:
             while self._ranks and not failure and not answers.poll(_MILLISECONDS_BETWEEN_LOOKS):
                 if failure := self._ranks.failure(name):
                     self._process.send({"abandon": True})
+                    # This rank has had the earlier error. If it left out the next step to raise this one, the ranks would take turns for ever.
+                    pending._was_seen = self._ranks.was_skipped(name)
             outcome, _ = self._process.receive()
             self._is_pushing = False
             if "error" in outcome:
@@ -178,7 +188,7 @@ class Publisher:
                 self._ranks.forget(name)
 
     def _settle(self) -> None:
-        if self._last:
+        if self._last and os.getpid() == self._owner:
             pending, thread = self._last
             thread.join()
             self._last = None
@@ -186,7 +196,9 @@ class Publisher:
                 pending.result()
 
 
-def _release(process: Process, memories: list[Memory]) -> None:
+def _release(owner: int, process: Process, memories: list[Memory]) -> None:
+    if os.getpid() != owner:  # A forked process has the same pages, and freeing them would turn its parent's step into zeros.
+        return
     process.close()
     while memories:
         memories.pop().close()

@@ -4,6 +4,7 @@ import contextlib
 import math
 import mmap
 import os
+import weakref
 from collections.abc import Callable, Iterator, Mapping
 from typing import Any, NamedTuple
 
@@ -42,10 +43,13 @@ class Update:
         self._say, self._borrow = say, borrow
         self._is_lent: bool = message["lent"]
         self._is_applied = False
+        self._has_left_a_model_behind = False  # It has been applied, and a further use has not ended.
         self._aliases: dict[str, str] = message["aliases"]
+        self._unchanged: list[str] = message.get("unchanged", [])
         files = _map_all(descriptors)
         changes = {change["name"]: _read_change(change, files[change["file"]]) for change in message["changes"]}
         self._changes: dict[str, _Change] | None = changes
+        _updates.add(self)
         self.shapes = {name: change.shape for name, change in changes.items()}
 
     def __repr__(self) -> str:
@@ -53,9 +57,9 @@ class Update:
 
     def apply(self, model: torch.nn.Module | Mapping[str, torch.Tensor]) -> None:
         """Changes the model's tensors where they are. If one is missing, or has another shape or type, it raises TensorError and changes none."""
-        targets = model.state_dict() if isinstance(model, torch.nn.Module) else model
         try:
-            pairs = self._match(self._hold(), targets)
+            changes = self._hold()
+            pairs = self._match(changes, self._tensors_of(model) if isinstance(model, torch.nn.Module) else model)
         except TensorError as refusal:
             self._say(do="refused", why=str(refusal))
             raise
@@ -85,6 +89,7 @@ class Update:
     def _hold(self) -> dict[str, _Change]:
         """Returns the changes. Those that are lent from the follower's own copy stay as they are until _finish."""
         changes = self._current()
+        self._has_left_a_model_behind |= self._is_applied
         if self._is_applied and self._is_lent and not self._borrow():
             raise GranaryError(f"The update to commit {self.commit} has been applied, and its tensors have since been overwritten by a later commit's.")
         self._is_applied = False
@@ -92,27 +97,55 @@ class Update:
 
     def _finish(self) -> None:
         self._current()
-        self._is_applied = True
+        self._is_applied, self._has_left_a_model_behind = True, False
         self._say(do="applied")
 
     def _retire(self) -> None:
         self._changes = None
+        if self._has_left_a_model_behind:
+            self._say(do="missed")
+
+    def _tensors_of(self, module: torch.nn.Module) -> dict[str, torch.Tensor]:
+        """A state_dict may make its tensors anew at each call, and writing to those would not change the module."""
+        targets = module.state_dict(keep_vars=True)
+        doubtful = [name for name in [*self.shapes, *self._aliases] if not isinstance(found := targets.get(name), torch.nn.Parameter) and _is_plain(found)]
+        again = module.state_dict(keep_vars=True) if doubtful else {}
+        for name in doubtful:
+            if _place(again[name]) != _place(targets[name]):
+                raise TensorError(f"The model's state_dict has only a copy of {name!r}. Use changes(), or give apply the tensors themselves.")
+        return targets
 
     def _match(self, changes: Mapping[str, _Change], targets: Mapping[str, torch.Tensor]) -> list[tuple[torch.Tensor, _Change]]:
         """Pairs each change with the tensors that have its name, or a name that is tied to that."""
-        names = {name: [name] for name in changes}
+        names = {name: [name] for name in [*changes, *self._unchanged]}
         for alias, name in self._aliases.items():
             names.get(name, []).append(alias)
-        pairs = []
+        pairs: dict[object, tuple[str, torch.Tensor, _Change]] = {}
         for name, change in changes.items():
             found = {known: targets[known] for known in names[name] if known in targets}
             if not found:
                 raise TensorError(f"Commit {self.commit[:12]} has the tensor {name!r}, and the model does not.")
             for known, target in found.items():
                 _check_fit(known, target, change)
-            distinct = {(target.device, target.data_ptr(), target.stride()): target for target in found.values()}
-            pairs += [(target, change) for target in distinct.values()]
-        return pairs
+                first = pairs.setdefault(_place(target), (known, target, change))
+                _check_tie(*first, known, change)
+        for name in self._unchanged:
+            for known in names[name]:
+                if _is_plain(targets.get(known)) and (tied := pairs.get(_place(targets[known]))):
+                    _check_tie(*tied, known, None)
+        return [(target, change) for _, target, change in pairs.values()]
+
+
+_updates: weakref.WeakSet[Update] = weakref.WeakSet()
+
+
+def _drop_updates() -> None:
+    for inherited in list(_updates):
+        inherited._changes = None
+
+
+# A forked worker would otherwise keep a whole copy of the weights for as long as it lives.
+os.register_at_fork(after_in_child=_drop_updates)
 
 
 def _map_all(descriptors: list[int]) -> list[mmap.mmap]:
@@ -144,8 +177,33 @@ def _view(file: mmap.mmap, offset: int, count: int, width: int) -> torch.Tensor:
     return torch.frombuffer(file, dtype=_BITS[width], count=count, offset=offset) if count else torch.empty(0, dtype=_BITS[width])
 
 
+def _is_plain(target: object) -> bool:
+    return isinstance(target, torch.Tensor) and type(target.data) is torch.Tensor and not target.is_meta and target.layout == torch.strided
+
+
+def _place(target: torch.Tensor) -> object:
+    """Is the same for tensors that are tied."""
+    return target.device, target.data_ptr(), target.dtype, target.shape, target.stride()
+
+
+def _check_tie(name: str, target: torch.Tensor, change: _Change, other_name: str, other: _Change | None) -> None:
+    """A commit may have the two names apart, but they must then come out equal."""
+    if other is change or other and _is_same(change.indices, other.indices) and torch.equal(change.bits, other.bits):
+        return
+    ours, theirs = (target.detach().view(change.bits.dtype).clone() for _ in range(2))
+    _put(ours, change)
+    if other:
+        _put(theirs, other)
+    if not torch.equal(ours, theirs):
+        raise TensorError(f"The model ties {other_name!r} to {name!r}, and they differ in the commit.")
+
+
+def _is_same(a: torch.Tensor | None, b: torch.Tensor | None) -> bool:
+    return a is b if a is None or b is None else torch.equal(a, b)
+
+
 def _check_fit(name: str, target: torch.Tensor, change: _Change) -> None:
-    if not isinstance(target, torch.Tensor) or type(target.data) is not torch.Tensor or target.is_meta or target.layout != torch.strided:
+    if not _is_plain(target):
         raise TensorError(f"The model's {name!r} is not a plain tensor in memory. Use changes() for one that is sharded or packed.")
     if target.shape != change.shape or target.dtype != change.dtype:
         raise TensorError(f"The tensor {name!r} is {change.dtype} {list(change.shape)} in the commit, and {target.dtype} {list(target.shape)} in the model.")
