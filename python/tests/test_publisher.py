@@ -1,3 +1,4 @@
+import collections
 import contextlib
 import gc
 import json
@@ -118,6 +119,18 @@ def test_a_generator_may_reuse_its_memory(cluster, repo):
     with granary.Publisher(repo) as publisher:
         publisher.publish(generate([torch.empty(4), torch.empty(3)]))
     assert_same(committed(cluster, repo, "main"), {f"t{i}": torch.full((4 - i % 2,), float(i // 4)) for i in range(6)})
+
+
+def test_a_mapping_may_reuse_its_memory(cluster, repo):
+    class Loading(collections.UserDict):
+        buffer = torch.empty(4)
+
+        def __getitem__(self, name):
+            return self.buffer.fill_(self.data[name])
+
+    with granary.Publisher(repo) as publisher:
+        publisher.publish(Loading(a=1, b=2))
+    assert_same(committed(cluster, repo, "main"), {"a": torch.full((4,), 1.0), "b": torch.full((4,), 2.0)})
 
 
 def test_the_push_begins_before_the_last_tensor_has_come(cluster, repo):

@@ -1,7 +1,7 @@
 """Copies one step's tensors into shared memory, and announces each of this rank's files as soon as it is whole."""
 
 import os
-from collections.abc import Callable, Collection, Iterable, Mapping
+from collections.abc import Callable, Iterable, Mapping
 
 import torch
 from torch.distributed.tensor import DTensor
@@ -12,6 +12,8 @@ from ._memory import Memory
 from ._sharded import Exchange
 from ._tensors import Planner, Tensors
 
+# These have all their tensors at once. Anything else may make each when it is asked, in the memory of the one before.
+_HOLDERS: tuple[type, ...] = (list, tuple, type({}.items()))
 Whole = dict[str, str | int]  # a file, as the program is told of it
 
 
@@ -35,7 +37,7 @@ class Filling:
         """Returns the files that it has not announced, and a digest of the layout, which must be the same on all ranks."""
         pairs = tensors.items() if isinstance(tensors, Mapping) else tensors
         placed: Iterable[tuple[Entry, torch.Tensor]]
-        if lasts := isinstance(pairs, Collection):
+        if lasts := isinstance(pairs, _HOLDERS):
             layout, kept = planner.plan_all(pairs)
             placed, self._waits = zip(layout.entries, kept, strict=True), _copying_takes_all_cores(kept)
         else:
