@@ -83,7 +83,8 @@ The two misses after `hf upload` took 14 s each on overloaded cores. The hub's s
 ## Left
 
 - A transposed or interleaved tensor resembles nothing.
-- After `hf upload`, a large file with hundreds of moved tensors can exhaust the hub's reads, and the rest of it is pulled whole. Matching by name had no such limit for safetensors. `granary push` is not affected.
+- After `hf upload`, a large file with hundreds of moved tensors can exhaust the hub's reads, and the rest of it is pulled whole. `granary push` is not affected.
+  For 150 reordered tensors of 1.2 MB that made a pull 68 MB, where matching by name took 1.9. So the hub now tries safetensors headers before it walks. Fused tensors and other formats still have the limit.
 - After `hf upload`, these small tensors are not stored as patches on arrival if they have moved (Orbax: 24.4 MB), and files under 256 KiB never are.
 - The CPU time of the usual step was not measured. It reads 16 to 128 probes of each side where it read 16, and no longer parses the bases' headers.
 - Whole bytes are not sent by byte planes. The gateway would have to decode them and compress them again, or store 1.0 of their size in place of 0.86, and gateways are what binds a first version.

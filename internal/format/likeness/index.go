@@ -8,7 +8,7 @@
 //
 // For an arriving bundle, following those leads shows how far a shift holds, and about how large the patch will be (search.go).
 // A Matcher plans whole files, and can read both versions. It tries the same offsets first (matcher.go), and searches only if
-// those fail, to the byte (walk.go).
+// those fail, to the byte (walk.go). The hub first tries what safetensors headers say (headers.go).
 //
 // A result is only a hint: a wrong one makes a patch longer, but never wrong.
 package likeness

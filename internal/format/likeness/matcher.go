@@ -12,6 +12,7 @@ import (
 
 	"granary/internal/format/bundle"
 	"granary/internal/format/patch"
+	"granary/internal/format/safetensors"
 )
 
 const (
@@ -48,6 +49,9 @@ type Matcher struct {
 	all                 sampled // the index of all the bases
 	indexErr            error
 	searching           chan struct{} // has an element for each search on the hub
+
+	listing sync.Once
+	tensors map[safetensors.Identity]patch.Segment // of the bases: see headers.go
 }
 
 // Hub has what a Matcher needs of the hub to search its files.

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"compress/gzip"
 	"context"
+	"encoding/binary"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -199,6 +201,40 @@ func TestTheHubSearchesLargeFilesByTheirTables(t *testing.T) {
 	d.noMemory = errors.New("no memory")
 	if r, err := d.plan(t, "c", content); !errors.Is(err, d.noMemory) || r.Plan != nil || d.terms.Load() != 2 {
 		t.Errorf("with no memory: %v (%v), and %d tables", r.Plan, err, d.terms.Load())
+	}
+}
+
+// asSafetensors lays out the tensors with these numbers, which are equal cuts of some weights.
+func asSafetensors(weights []byte, numbers []int) []byte {
+	each, header := len(weights)/len(numbers), map[string]any{}
+	var data []byte
+	for _, i := range numbers {
+		header[fmt.Sprint("w", i)] = map[string]any{"dtype": "U8", "shape": []int{each}, "data_offsets": []int{len(data), len(data) + each}}
+		data = append(data, weights[i*each:][:each]...)
+	}
+	text := must.Get(json.Marshal(header))
+	return slices.Concat(binary.LittleEndian.AppendUint64(nil, uint64(len(text))), text, data)
+}
+
+func TestTheHubFindsHundredsOfMovedTensorsInAFewReads(t *testing.T) {
+	const tensors, each = 300, 256 << 10
+	old, next := versions(checkpoint.BF16, checkpoint.Step, 1, tensors*each)
+	rng := rand.New(rand.NewPCG(1, 1))
+	d := (&disk{isHub: true}).add("old", asSafetensors(old, rng.Perm(tensors)))
+	content := asSafetensors(next, rng.Perm(tensors))
+	plan, reads := must.Get(d.plan(t, "new", content)).Plan, d.calls.Load()
+	if n := d.coded(plan, content); n > len(content)*3/100 || reads > 40 {
+		t.Errorf("the patch of %d bytes has %d, after %d reads", len(content), n, reads)
+	}
+}
+
+func TestTheHubDoesNotTrustNamesThatOtherTensorsNowHave(t *testing.T) {
+	const n = 2 << 20
+	old, next := versions(checkpoint.BF16, checkpoint.Step, 1, n)
+	d := (&disk{isHub: true}).add("old", asSafetensors(old, []int{0, 1}))
+	content := asSafetensors(slices.Concat(next[n/2:], next[:n/2]), []int{0, 1})
+	if got := d.coded(must.Get(d.plan(t, "new", content)).Plan, content); got > n*3/100 {
+		t.Errorf("the patch has %d bytes", got)
 	}
 }
 

@@ -61,6 +61,11 @@ func (w *walk) search(usual pairing, places []int64) patch.Plan {
 	if !hasMoved {
 		return nil
 	}
+	if w.Hub != nil {
+		if plan := w.byHeaders(); plan != nil {
+			return plan
+		}
+	}
 	var plan patch.Plan
 	for ; x.Index != nil; x = w.indexOfRest(plan, x.grain) {
 		for _, gap := range plan.Within(0, w.file.Size) {
