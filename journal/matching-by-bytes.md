@@ -78,6 +78,8 @@ The two misses after `hf upload` took 14 s each on overloaded cores. The hub's s
   And a pull patched no file under 256 KiB.
 - **That the adapter and `torch.distributed.checkpoint` had no match.** They had one, but a patch above 0.55 of its data was thrown away. The hub then made the same patch itself. With the limit at 0.8,
   the state sends 99.7 MB in place of 127.9, and the adapter 1.12 in place of 1.72. A patch still has to resemble its base in a quarter of its bytes.
+- **That a file which resembles nothing is cheap.** A second folder of 600 recordings of 80 kB cost the push 5.3 s of CPU, where release 7 took 0.4. A small file's search is now bounded by its size,
+  and ever more small files are left out while none gets a plan.
 - Three tests kept files plain by giving them another name. They now use branches, or a token that cannot read the base.
 
 ## Left

@@ -49,6 +49,7 @@ type Matcher struct {
 	all                 sampled // the index of all the bases
 	indexErr            error
 	searching           chan struct{} // has an element for each search on the hub
+	patience            patience
 
 	listing sync.Once
 	tensors map[safetensors.Identity]patch.Segment // of the bases: see headers.go
@@ -76,7 +77,8 @@ type Result struct {
 // Plan matches one file. Bytes that cannot be read resemble nothing, so the result is of use even with an error.
 func (m *Matcher) Plan(ctx context.Context, f File) (Result, error) {
 	w := &walk{reader: reader{Matcher: m, ctx: ctx}, file: f}
-	if f.Size < leastProbes*2*probeLen {
+	isLeftOut := !m.patience.allows(f)
+	if f.Size < leastProbes*2*probeLen || isLeftOut && m.Hub != nil { // Only a push needs to know whether it is compressed.
 		return Result{}, nil
 	}
 	places := w.places()
@@ -85,6 +87,9 @@ func (m *Matcher) Plan(ctx context.Context, f File) (Result, error) {
 		return Result{IsUnsure: true}, w.err
 	}
 	r := Result{IsCompressed: looksRandom(data)}
+	if isLeftOut {
+		return r, nil
+	}
 	best, least, unlike := pairing{}, 1.0, places
 	for _, p := range m.candidates(f) {
 		if r.IsCompressed && m.sizes[p.base] != f.Size {
@@ -105,6 +110,7 @@ func (m *Matcher) Plan(ctx context.Context, f File) (Result, error) {
 	if r.Plan == nil && best.base != "" {
 		r.Plan = w.spread(patch.Plan{best.segment(max(0, -best.shift), max(0, -best.shift)+1)})
 	}
+	m.patience.note(r.Plan != nil)
 	return r, cmp.Or(ctx.Err(), w.err)
 }
 

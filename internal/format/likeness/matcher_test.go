@@ -8,6 +8,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"sync/atomic"
@@ -235,6 +236,47 @@ func TestTheHubDoesNotTrustNamesThatOtherTensorsNowHave(t *testing.T) {
 	content := asSafetensors(slices.Concat(next[n/2:], next[:n/2]), []int{0, 1})
 	if got := d.coded(must.Get(d.plan(t, "new", content)).Plan, content); got > n*3/100 {
 		t.Errorf("the patch has %d bytes", got)
+	}
+}
+
+// recording is like a sound: each sample is near the last, so many stretches look like those of any other recording.
+func recording(rng *rand.Rand) (data []byte) {
+	for level := 0.0; len(data) < 80_000; level = math.Mod(level+200*rng.NormFloat64(), 4000) {
+		data = binary.LittleEndian.AppendUint16(data, uint16(int16(level)))
+	}
+	return data
+}
+
+func TestFewOfADatasetsSmallFilesAreSearched(t *testing.T) {
+	const files = 400
+	rng, d := rand.New(rand.NewPCG(1, 1)), &disk{}
+	old, next := versions(checkpoint.BF16, checkpoint.Step, 1, 200_000)
+	for i := range files {
+		d.add(fmt.Sprint(i, ".wav"), recording(rng))
+	}
+	m := &likeness.Matcher{Bases: d.add("weights", old).bases, Read: d.read}
+	hasPlan := func(content []byte) bool {
+		d.files["new"] = content
+		return must.Get(m.Plan(t.Context(), likeness.File{ID: "new", Size: int64(len(content))})).Plan != nil
+	}
+	searched := 0
+	for range files {
+		before := d.calls.Load()
+		if hasPlan(recording(rng)); d.calls.Load()-before > 1 { // The first is the file's own sample.
+			searched++
+		}
+	}
+	if searched > files/3 {
+		t.Errorf("%d of %d files were searched", searched, files)
+	}
+	missed := 0
+	for range files / 4 {
+		if !hasPlan(next[50_000:]) {
+			missed++
+		}
+	}
+	if missed > 10 || !hasPlan(next) {
+		t.Errorf("%d files of moved weights that came after the dataset got no plan", missed)
 	}
 }
 

@@ -12,7 +12,8 @@ import (
 
 const (
 	// A walk may search leastWork offsets, a quarter of its file's, and workPerFound for each byte that has got a base.
-	leastWork = 16 << 20
+	// A small file has mostWorkPerByte in place of leastWork.
+	leastWork, mostWorkPerByte = 16 << 20, 8
 	// mostSegments bounds a file's plan.
 	mostSegments = 1 << 16
 	// A gap is searched with no skips for so many times the distance between leads. A tensor that is shorter may not be found.
@@ -51,7 +52,7 @@ func (w *walk) search(usual pairing, places []int64) patch.Plan {
 	defer release()
 	w.s = searches.Get()
 	defer w.s.end()
-	w.s.size, w.s.workLeft = int(w.file.Size), leastWork+int(w.file.Size/4)
+	w.s.size, w.s.workLeft = int(w.file.Size), int(min(leastWork, mostWorkPerByte*w.file.Size)+w.file.Size/4)
 	w.s.bytesFrom = func(at int) []byte { return w.page(w.file.ID, w.file.Size, int64(at)) }
 	hasMoved := false
 	for i := 0; i < len(places) && !hasMoved; i += (len(places) + leastProbes - 1) / leastProbes {
