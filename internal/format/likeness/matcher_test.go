@@ -4,8 +4,11 @@ import (
 	"bytes"
 	"compress/gzip"
 	"context"
+	"encoding/binary"
+	"encoding/json"
 	"errors"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"sync/atomic"
@@ -199,6 +202,81 @@ func TestTheHubSearchesLargeFilesByTheirTables(t *testing.T) {
 	d.noMemory = errors.New("no memory")
 	if r, err := d.plan(t, "c", content); !errors.Is(err, d.noMemory) || r.Plan != nil || d.terms.Load() != 2 {
 		t.Errorf("with no memory: %v (%v), and %d tables", r.Plan, err, d.terms.Load())
+	}
+}
+
+// asSafetensors lays out the tensors with these numbers, which are equal cuts of some weights.
+func asSafetensors(weights []byte, numbers []int) []byte {
+	each, header := len(weights)/len(numbers), map[string]any{}
+	var data []byte
+	for _, i := range numbers {
+		header[fmt.Sprint("w", i)] = map[string]any{"dtype": "U8", "shape": []int{each}, "data_offsets": []int{len(data), len(data) + each}}
+		data = append(data, weights[i*each:][:each]...)
+	}
+	text := must.Get(json.Marshal(header))
+	return slices.Concat(binary.LittleEndian.AppendUint64(nil, uint64(len(text))), text, data)
+}
+
+func TestTheHubFindsHundredsOfMovedTensorsInAFewReads(t *testing.T) {
+	const tensors, each = 300, 256 << 10
+	old, next := versions(checkpoint.BF16, checkpoint.Step, 1, tensors*each)
+	rng := rand.New(rand.NewPCG(1, 1))
+	d := (&disk{isHub: true}).add("old", asSafetensors(old, rng.Perm(tensors)))
+	content := asSafetensors(next, rng.Perm(tensors))
+	plan, reads := must.Get(d.plan(t, "new", content)).Plan, d.calls.Load()
+	if n := d.coded(plan, content); n > len(content)*3/100 || reads > 40 {
+		t.Errorf("the patch of %d bytes has %d, after %d reads", len(content), n, reads)
+	}
+}
+
+func TestTheHubDoesNotTrustNamesThatOtherTensorsNowHave(t *testing.T) {
+	const n = 2 << 20
+	old, next := versions(checkpoint.BF16, checkpoint.Step, 1, n)
+	d := (&disk{isHub: true}).add("old", asSafetensors(old, []int{0, 1}))
+	content := asSafetensors(slices.Concat(next[n/2:], next[:n/2]), []int{0, 1})
+	if got := d.coded(must.Get(d.plan(t, "new", content)).Plan, content); got > n*3/100 {
+		t.Errorf("the patch has %d bytes", got)
+	}
+}
+
+// recording is like a sound: each sample is near the last, so many stretches look like those of any other recording.
+func recording(rng *rand.Rand) (data []byte) {
+	for level := 0.0; len(data) < 80_000; level = math.Mod(level+200*rng.NormFloat64(), 4000) {
+		data = binary.LittleEndian.AppendUint16(data, uint16(int16(level)))
+	}
+	return data
+}
+
+func TestFewOfADatasetsSmallFilesAreSearched(t *testing.T) {
+	const files = 400
+	rng, d := rand.New(rand.NewPCG(1, 1)), &disk{}
+	old, next := versions(checkpoint.BF16, checkpoint.Step, 1, 200_000)
+	for i := range files {
+		d.add(fmt.Sprint(i, ".wav"), recording(rng))
+	}
+	m := &likeness.Matcher{Bases: d.add("weights", old).bases, Read: d.read}
+	hasPlan := func(content []byte) bool {
+		d.files["new"] = content
+		return must.Get(m.Plan(t.Context(), likeness.File{ID: "new", Size: int64(len(content))})).Plan != nil
+	}
+	searched := 0
+	for range files {
+		before := d.calls.Load()
+		if hasPlan(recording(rng)); d.calls.Load()-before > 1 { // The first is the file's own sample.
+			searched++
+		}
+	}
+	if searched > files/3 {
+		t.Errorf("%d of %d files were searched", searched, files)
+	}
+	missed := 0
+	for range files / 4 {
+		if !hasPlan(next[50_000:]) {
+			missed++
+		}
+	}
+	if missed > 10 || !hasPlan(next) {
+		t.Errorf("%d files of moved weights that came after the dataset got no plan", missed)
 	}
 }
 
