@@ -190,6 +190,88 @@ Smaller pushes ran in turn in the same way, by `bench stages --size 1GB --pushes
 | A step of 32 MB to two servers | 0.40 (0.40-0.43) | 0.39 (0.35-0.40) |
 | A step of 1 GB to four | 1.45 (1.40-1.74) | 1.20 (1.19-1.28) |
 
+## `b5f7546c`, on 104 machines
+
+**A calm step took 5.6 to 11.8 s, with a median of 7.4, and this hardware needs 3.8 s.** That is 2.0 times the limit. The worst of fourteen, in which a stager died, took 3.5 times, so the goal of 2 at p95 is missed.
+The pull has all but gone, and a slow, paused or added stager costs nothing that shows. Steps now wait for the slowest rank, and sometimes for a top-up.
+
+The question was what is left of a step after [chains](chains.md), [two holders](two-holders.md) and [the overlap](overlap.md). This is one run of
+`bench scale --preset full --steps 14 --spare 3 --faults 5:missed,8:paused,10:slow,12:dead,14:added`, in the layout above with three spare stagers, for 17 minutes. All 598 files that servers hashed were the trainer's.
+
+**These machines were slower than the last run's,** and at least some had no AVX-512. The limit is counted as before: 2.62 s for a stager's cores (one SHA-256 over a file needs 2.25), 0.1 s for the commit, and 1.05 s for the pull.
+It still puts the pull after the push, though the pushes had `--early`. With only the pull's two round trips it would be 2.9 s, and the median step 2.6 times that. Against the last run's limit the median is 2.4.
+
+Seconds until half, 90% and the last had finished. The second ratio has the slowest rank's and server's own floors, and only the time that other tenants left them.
+
+| Step | Fault | Ranks have read | Bundles are stored | Commit | Servers have switched | Over the limit; over the slowest's | A bundle's request: typical, slowest 1% |
+|---|---|---|---|---|---|---|---|
+| 1 |  | 3.5, 4.1, 5.7 | 6.6, 6.7, 6.7 | 7.1 | 7.3, 7.4, **7.4** | 2.0; 1.6 | 0.9, 3.5 |
+| 2 |  | 3.3, 4.0, 6.0 | 4.4, 4.7, 6.2 | 6.5 | 6.7, 6.7, **6.8** | 1.8; 1.3 | 0.7, 2.1 |
+| 3 |  | 3.4, 4.2, 4.4 | 4.7, 5.0, 5.0 | 5.3 | 5.5, 5.5, **5.6** | 1.5; 1.4 | 0.8, 2.0 |
+| 4 |  | 3.4, 5.5, 9.3 | 5.0, 5.9, 9.7 | 11.5 | 11.7, 11.7, **11.8** | 3.1; 1.9 | 1.1, 2.4 |
+| 5 | A server is stopped | 3.4, 5.5, 10.1 | 5.8, 6.2, 10.3 | 10.8 | 11.0, 11.1, **11.1** | 3.0; 1.7 | 1.5, 3.0 |
+| 6 |  | 3.4, 5.6, 6.9 | 5.9, 6.2, 7.0 | 7.4 | 7.5, 7.6, **7.6** | 2.0; 1.4 | 1.4, 2.8 |
+| 7 |  | 3.3, 4.3, 5.8 | 5.3, 5.5, 5.9 | 6.2 | 6.4, 6.5, **6.5** | 1.7; 1.6 | 1.4, 2.7 |
+| 8 | A stager is paused | 3.4, 4.7, 5.9 | 5.3, 5.7, 6.0 | 6.3 | 6.5, 6.6, **6.7** | 1.8; 1.6 | 1.2, 2.5 |
+| 9 |  | 3.3, 4.3, 5.6 | 6.1, 6.2, 6.6 | 7.0 | 7.5, 7.5, **7.5** | 2.0; 1.7 | 1.3, 3.0 |
+| 10 | A stager has a third of its time | 3.5, 4.9, 6.7 | 5.8, 6.1, 6.9 | 7.3 | 7.6, 7.7, **7.7** | 2.1; 1.7 | 1.6, 3.4 |
+| 11 |  | 3.3, 4.0, 6.0 | 6.3, 6.6, 6.6 | 7.0 | 7.3, 7.3, **7.4** | 2.0; 1.9 | 2.0, 4.4 |
+| 12 | A stager dies | 3.5, 4.1, 8.8 | 6.8, 7.1, 9.0 | 12.9 | 13.2, 13.3, **13.3** | 3.5; 2.8 | 1.8, 3.8 |
+| 13 |  | 3.3, 3.9, 5.9 | 5.6, 5.9, 6.1 | 6.5 | 6.7, 6.7, **6.8** | 1.8; 1.7 | 1.6, 3.5 |
+| 14 | Three stagers have joined | 3.4, 3.9, 4.5 | 5.8, 6.1, 6.1 | 6.5 | 6.7, 6.7, **6.8** | 1.8; 1.7 | 1.6, 3.3 |
+
+| Medians of the calm steps | `4bdb4273` | `b5f7546c` | Goal |
+|---|---|---|---|
+| A step, s; over its limit | 14.0; 4.6 | 7.4; 2.0 | 2 at p95 |
+| With a slow, a paused and a dead stager, and with three added, over calm. One step each | 1.7; 1.4; 1.4; not run | 1.05; 0.9; **1.8**; 0.9 | 1.3 |
+| From the commit to the last server, s | 3.7 | 0.29 | 2.1 |
+| A server that has missed one step, s | 2.7 | 2.9, which is 14 times its pull with the overlap | 1.5 times |
+| The stagers' CPU over its floor, with the work between steps: step 1; the median; step 13 | 2.1; 2.7; not run | **3.7**; 1.5; 1.8 | 1.5 |
+| The same in s/GB, the median | 4.7 | 4.5, on slower cores and with the second holder's fills | |
+| What stagers send, over the patch | 13 | **15** | 10 |
+| Commands; other calls to the leader, for each GB | 10; 76 | 6; 59 | 5; 25 |
+| Bundles in a pack | 7 | 12 | 12 |
+| The first version; its first pull, s | 248; 172 | 178; 164 | |
+
+### What the machines did
+
+Means of the calm steps, until 90% had finished.
+
+| | Computing | Taken by other tenants | Idle | Sent, MB/s | Waiting for |
+|---|---|---|---|---|---|
+| Ranks | 49% | 4% | 47% | 12 | Each file's one SHA-256, and then 24 bundles' answers |
+| Gateways, in the push | 27% | 6% | 67% | 77 | Stagers, with 77 bundles each |
+| Stagers | 61% | 5% | 34% | 79 | 12 bundles for a core, and 15 for their pack |
+| The leader | 53% | 3% | 44% | 7 | Its disk was 4% busy. A step had 3,500 `ListChanges`, 2,900 `GetGenerations` and 1,700 `GetLineage` |
+| Servers, after the commit | 2% | 1% | 96% | 0 | Two round trips. They had their pieces already |
+
+### Why the last were last
+
+- **A slower rank,** in nine steps of fourteen. The median one read its 7 GB in 3.4 s. One that lost 54 to 57% of its CPU took 9.3 and 10.1 s, and another needed 35 CPU s where the median needed 22. Its files are on no other machine, so that work cannot move.
+  The last bundle was then stored 0.1 to 0.3 s after that rank had read.
+- **Busy stagers,** in the others. The median one took 20 to 30 CPU s in the push, so the median rank had its last answer 1 to 3 s after it had read. A fifth of the bundles began from their base and not from memory, of which step 1 is half. Six in a hundred were coded twice.
+- **A top-up at the commit,** in steps 4 and 12. It took 1.8 and 3.9 s from the last bundle, in place of 0.3 to 0.5. Both commits were tried twice, with calls of `DemandTopUps`. In step 12 a slow rank had also read for 8.8 s, so most of that step's 1.8 times may not be the dead stager's.
+
+### What stands in the way
+
+| Part of a calm step | Takes | Limit | Next |
+|---|---|---|---|
+| The median rank reads | 3.4 s | 2.3 | [Mapping its files and a thread for each SHA-256](self-contained-bundles.md#mapping-the-files) gain 14% together. Smaller files, as the Python package writes |
+| Until the last bundle is stored | 3.2 s more | 0.3 | Mostly the slowest rank. For stagers: fewer repeats, and chains that end between steps |
+| The commit | 0.4 s, or 2 to 4 s | 0.1 | Count the holders' copies, or top up before the last bundle |
+| The pull | 0.3 s | 0.2 | |
+
+### A quarter of the size
+
+Runs of 35 GB, with the same share for each rank and stager, came first. With chains and the overlap but one holder (`ebe510f0`, 26 machines), calm steps took 4.3 to 6.5 s against a limit of 2.9, and a slow stager 6.6 s.
+Those machines had AVX-512 and few other tenants, and no rank was slow. [Two holders](two-holders.md#what-separate-machines-showed) has the other two runs.
+
+### A patch of 1.4 GB
+
+Is it pulled within twice the links' limit by servers that take all of it? Twelve servers in three sites took four steps of 7 GB with 72% changed, without `--early`, on 24 machines.
+From the commit to the last server took 8.1 to 9.9 s, and the farthest link needs 6.8 s. `2b018913` took 34 to 43 s for 39 servers. A site took 1.16 copies.
+The push took 7.4 to 11.5 s against a limit of 2.2, and the three stagers took 17 CPU s/GB. Nobody has tuned dense steps.
+
 ## The same faults on one machine
 
 A stager had 106 bundles in that run, and `bench step` gives it 3. The first plan was to give each 100 on one machine, by cutting 1 GB into 400 files.
@@ -216,9 +298,3 @@ A high floor flatters the ratios, so compare runs by `stager_cpu_s_per_gb` and b
 
 No goal, check or page of the manual used `bench push`, `ranges`, `place`, `sync`, `bucket`, `minio` or `patches`. Older entries quote them, and `2b018913` is the last release that has them.
 `sites` and `throng` stay because goals rest on them, and `record` and `audit` because they check power cuts.
-
-## Questions for the next runs
-
-1. On 26 machines, with a quarter of the size and the same share for each machine: what is left of a step after chains, the latest version in memory and the overlap, and what do two holders then add?
-2. On 101: the whole table again.
-3. On 24: is a patch of 1.4 GB pulled within twice its links' limit by servers that take all of it?
