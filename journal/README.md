@@ -5,7 +5,7 @@ These decisions matter most. [bugs/](bugs) has a file for each bug, with its cau
 
 ## Where the work stands
 
-A step of 140 GB takes 14.0 s, or 4.6 times its limit, and 7.7 times with a slow stager. [Where the time goes](where-the-time-goes.md) has both tables at full size, and what stands in the way.
+A calm step of 140 GB takes 7.4 s, or 2.0 times its limit, and the worst of fourteen took 3.5 times. [Where the time goes](where-the-time-goes.md) has the three tables at full size, and what stands in the way.
 
 | Decision of version 8 | Why |
 |---|---|
@@ -15,21 +15,33 @@ A step of 140 GB takes 14.0 s, or 4.6 times its limit, and 7.7 times with a slow
 | [Trainers' patches lie on stagers' disks](the-feed.md) | Gateways dropped them, and coded them again at 10 to 30 times the cost |
 | [A step needs no recipes, and missed steps are applied in turn](a-step-without-recipes.md) | A server that had missed one took 99 s |
 | [Retention counts only what a client declared](declared-checkpoints.md) | Inferring checkpoints lost some in every release |
+| [A step is stored as it came, and checked against the last one in memory](chains.md) | Stagers decoded four patches and encoded one. Either change alone gains under a tenth |
+| [Each base has two holders](two-holders.md) | Nothing could take a slow stager's bundles |
+| [Followers patch during the push](overlap.md) | The pull was a quarter of a step |
+| [Followers cover for silent peers, and wait for cold ones](silent-peers.md) | A frozen peer kept its share, and a cold one's revision vanished under it |
+| [Files are matched by their bytes](matching-by-bytes.md) | Most layouts silently got no patch |
+| Python [publishes from two shared memories](publishing-from-memory.md), and [follows in one](following-in-memory.md) | Saving and loading files took longer than the step |
+| [Releases for fleets that come and go](elastic-fleets.md), and [quotas on stored bytes](quotas-on-stored-bytes.md) | One dead server failed every wait, and a step was charged in full |
 
 **Left, in order:**
 
-1. **The push.** Two or three holders for each base, with hedging, and then deleting the gateway's rebuilding. Until then a slow stager holds its bundles for up to 30 s. Stagers also need fewer passes: build both bolder designs.
-   Packs fill only if the trainer says that more is coming. `ListChanges` is over half of the leader's calls, and we have not looked why.
-2. **The pull.** A server's time follows its one gateway. Followers that have switched fetch recipes, and stagers place packs, while the others still pull. Peers' windows are not in bytes, a chain's memory is not held to its limit,
-   and churn, cold joiners and five missed steps at full size are untouched.
-3. **Releases.** Old weights still pass beside an upload that the stock client splits, beside another rank's `.pth`, and beside a file with `lora` in its name. A push that changes nothing does not lift a refusal.
-   Retention can still lose a step whose pieces go to different folders.
-4. **Not begun:** the Python package, layouts, whole bytes, the whole lab, and the shorter manual.
-5. **Tests.** The storms have no slow stager, no follower that falls behind, and no planted bug for receipts, the feed or chains. `make planted` has not run. The race detector is still off retention's trainers, and the other loosened tests stand.
-   Nothing checks that default settings hold a full step's patches. `TestStatusShowsAReleaseAndItsStragglers` failed once on an overloaded machine, for no known reason.
-   `TestRollingUpgradeUnderLoad` now takes 20 minutes and half of the pool's first room. On one machine, `bench scale` has 22 bundles for each stager, and not 100.
+1. **The push's tail.** A rank that loses half of its CPU takes three times as long to read. A commit still tops up first if a host of a base is down, which cost 2 and 4 s in two steps of fourteen, and a pack now waits for such top-ups too.
+   Stagers code 6% of calm bundles twice, send 15 times the patch, and fill the second holders only after the first step. One run of 35 GB had two very slow steps whose logs we lost, and we mended only what reading suggested.
+   The leader gets 59 calls a GB: a confirmation and a lineage for each bundle, and `GetGenerations`, whose caller we have not found. Dense steps cost stagers 17 CPU s/GB. No run has reached step 30.
+2. **The pull.** A server that has missed a step, or the overlap, is no quicker than before. Five missed steps are untimed. A frozen gateway delays the news by up to 15 s, and weight files under 256 KiB are pulled whole.
+   Churn and cold joins were timed only on four cores, where the old code met the goals too. A lost site took 2.2 copies of a small checkpoint, for no known reason.
+3. **Python.** CUDA has never run, since no GPU was to be had in four tries: `python/tests/test_cuda.py` and `test_follower_cuda.py` need only torch and the binary. Nor have ranks on several machines, or models over a few GB.
+   Ranks whose sharded shapes differ abort inside gloo, and one whose generator raises late can leave the others in a collective. The publisher pairs tensors by name, beside the one matcher.
+4. **Layouts.** Small Orbax and Zarr checkpoints miss the goal. After `hf upload`, large files of fused tensors pull 20 times their patch. Planning the pull of 600 small uncompressed files takes 2 to 3 s, where release 7 took 0.2.
+   Text can now be stored as a patch, and then downloads uncompressed.
+5. **Releases and retention.** An old `model_100.pt` passes beside a new `model_200.pt`, as do old safetensors beside a newer `.pt`. A value head or an fp16 variant that is pushed later needs `--force`.
+   Retention can still lose a step whose pieces go to different folders in no fixed order. `--min-ready` passes a new tag that has no followers.
+6. **Not begun:** `pull --serve`, byte planes from the trainer, stagers that pass copies on, the whole lab, `granary steps`, and the shorter manual.
+7. **Tests.** `make planted` has not run whole, and has no stale holder. The storms do not push with `--early`. The race detector is still off retention's trainers, and the other loosened tests stand.
+   A late request's detour and the feed's restoring have only unit tests. `TestRollingUpgradeUnderLoad` takes 20 minutes and half of the pool's first room.
 
-**Noticed:** a server that has missed a step moves twice the bytes, so 1.5 times a usual pull is below its limit wherever the link binds. Most changes of version 8 were timed only together, on an overloaded machine.
+**Noticed:** with the overlap, "1.5 times a usual pull" is no longer a fair goal for a server that is behind, and the limit's pull no longer follows its push. A chain that has the same bundle twice, after a rollback, cannot be extended from its base,
+so that bundle goes plain. A stager's spare memory keeps old bytes until it is reused. *Keeper* still has other meanings in `gateway/rollout` and `client/pull/keeper`.
 
 ## Shipping a training step
 
