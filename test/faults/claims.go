@@ -43,6 +43,8 @@ type claimant struct {
 	catalog *controls.Client
 	repo    string
 	weights []byte
+	// atManifest, if set, is called just before each manifest is sent.
+	atManifest func()
 }
 
 func (r *run) newClaimant(u user, name string, size int) *claimant {
@@ -84,6 +86,9 @@ func (c *claimant) pushNext(ctx context.Context, kind claim) error {
 	client.EditManifest = func(all []xet.File) {
 		sent = all[0]
 		all[0].SHA256 = map[claim][32]byte{rightClaim: sent.SHA256, staleClaim: previous}[kind]
+		if c.atManifest != nil {
+			c.atManifest()
+		}
 	}
 	m := model{marker: c.newMarker(), weights: c.weights}
 	commit := stockmimic.Commit{Summary: "Push", Once: true}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"sync"
 	"time"
 
 	"granary/test/cluster"
@@ -111,11 +112,15 @@ func (r *run) failDuringCheck(ctx context.Context, c *claimant, f hasherFault, m
 		return false, err
 	}
 	pushed, kind := make(chan struct{}), claim(r.nemesis.rng.IntN(int(kindsOfClaim)))
+	uploaded := make(chan struct{})
+	c.atManifest = sync.OnceFunc(func() { close(uploaded) })
 	go func() {
 		defer close(pushed)
+		defer c.atManifest()
 		_ = c.pushNext(ctx, kind) // it may fail, and Check judges its SHA-256
 	}()
 	defer func() { <-pushed }()
+	<-uploaded // Before that, the first stager to hash would be one with another client's small file, and done before the fault comes.
 	stager, err := r.nextHasher(pushed)
 	if err != nil || stager == nil {
 		return false, errors.Join(err, speedUp())
