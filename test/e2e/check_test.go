@@ -2,6 +2,8 @@ package e2e
 
 import (
 	"context"
+	"os"
+	"path/filepath"
 	"testing"
 
 	"granary/bench/checkpoint"
@@ -15,11 +17,20 @@ const (
 	readFromOthers  = `granary_check_read_bytes_total{source="elsewhere"}`
 )
 
-// busiestKeeper returns the stager with the most kept bytes.
+// busiestKeeper returns the stager that is the keeper of the most bytes. A second holder's extra copies do not count.
 func (r *training) busiestKeeper() (busiest []cluster.Node) {
+	const extraMode = 0o640 // see kept/shelf.go
+	most := int64(-1)
 	for _, n := range r.c.Nodes("stager") {
-		if busiest == nil || metric(r.t, []cluster.Node{n}, "granary_kept_bytes") > metric(r.t, busiest, "granary_kept_bytes") {
-			busiest = []cluster.Node{n}
+		var own int64
+		paths, _ := filepath.Glob(filepath.Join(r.c.NodeDir(n.Name), "kept", "*"))
+		for _, path := range paths {
+			if info, err := os.Stat(path); err == nil && info.Mode().Perm() != extraMode {
+				own += info.Size()
+			}
+		}
+		if own > most {
+			busiest, most = []cluster.Node{n}, own
 		}
 	}
 	return busiest
