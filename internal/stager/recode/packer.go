@@ -163,6 +163,10 @@ func (p *packer) recordOnce(ctx context.Context, flow upload.Flow, patches []Pat
 			}
 		}
 		refs = packed.Refs
+		// The next step needs the pack here, even if a spare has overtaken this stager's own copy.
+		if err == nil && !slices.ContainsFunc(receipts, func(r storage.Receipt) bool { return r.Node == p.cluster.Self().ID }) {
+			go p.shelf.Fill(ref, made.Table, 0, made.Body) //nolint:errcheck // it is only a cache
+		}
 		return packed.Condemned, err
 	})
 	for i, ref := range refs {
