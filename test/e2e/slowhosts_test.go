@@ -36,7 +36,8 @@ func TestAPushWithNoKeptCopiesWaitsForNoSlowHost(t *testing.T) {
 			coldly("sending files that the repository has on a host that is down", func() { must(t, upload(client, repo, cp)) })
 			for _, b := range whereabouts(t, c, cp) {
 				if b.Reach.Copies < 3 && b.Reach.Shards+b.Reach.SafelyHeld < 30 {
-					t.Errorf("a bundle that was sent again rests on the host that is down: %+v", b)
+					t.Errorf("a bundle that was sent again rests on %s, which is down, or on another that has gone since: %+v, %+v. %v had the fault",
+						hosts[2], *b.Reach, b, hosts[:2])
 				}
 			}
 			pull(t, c, repo, cp)

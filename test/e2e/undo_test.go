@@ -193,6 +193,9 @@ func TestUndeleteAfterLostCommandsLooksForTheBytes(t *testing.T) {
 	for range 2 {
 		collect(t, c)
 	}
+	// Ten shards or a kept copy would bring the file back, and both go in the background.
+	eventually(t, "the hosts have only one of the two files", func() bool { return hostsHold(t, c) < 3.3*mib })
+	must(t, c.Sim("drop-caches"))
 	must(t, c.Terminate(controls...))
 	for _, name := range controls {
 		must(t, c.Rollback(name))
