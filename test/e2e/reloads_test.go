@@ -72,7 +72,7 @@ func TestAReloadThatChangesAPulledFileComesToAnEnd(t *testing.T) {
 
 func TestAFollowerThatIsTheFirstProcessReapsAndStopsWhatItsReloadsLeave(t *testing.T) {
 	c, dir := start(t), t.TempDir()
-	started := scripted(t, c, `sleep 600 & echo $! >pid`)
+	started := scripted(t, c, `if [ -e pid ]; then ! kill -0 $(cat pid); else sleep 600 & echo $! >pid; fi`)
 	releaseProd(t, c, "main")
 	cmd := newPuller(t, c, cluster.Current).command(repo, "--follow", "--revision=prod", "--no-peers", ownScriptIn(dir))
 	cmd.SysProcAttr = &syscall.SysProcAttr{Cloneflags: syscall.CLONE_NEWUSER | syscall.CLONE_NEWPID, Pdeathsig: syscall.SIGKILL,
@@ -85,8 +85,8 @@ func TestAFollowerThatIsTheFirstProcessReapsAndStopsWhatItsReloadsLeave(t *testi
 	releaseProd(t, c, "main")
 	server.next(restarted)
 	server.says("reaped")
-	scripted(t, c, `! kill -0 $(cat pid)`)
-	releaseProd(t, c, "main", "--wait")
+	releaseProd(t, c, "--back", "--wait") // This stops the running command. The first then fails unless that has been reaped.
+	server.next(started)
 }
 
 func TestABranchsFollowerLeavesTheCacheToOthersWhileItWaitsForItsReload(t *testing.T) {
