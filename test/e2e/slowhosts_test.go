@@ -30,14 +30,24 @@ func TestAPushWithNoKeptCopiesWaitsForNoSlowHost(t *testing.T) {
 			coldly("an edit", func() { push(t, c, repo, cp.Next(checkpoint.Rows)) })
 
 			must(t, c.Kill(hosts[2]))
-			awaitStatus(t, c, func(s leaderapi.Status) bool { return slices.Contains(nodesIn(s, leaderapi.Down), hosts[2]) })
+			var down []string
+			awaitStatus(t, c, func(s leaderapi.Status) bool {
+				down = nodesIn(s, leaderapi.Down)
+				return slices.Contains(down, hosts[2])
+			})
 			client := c.Client(cluster.Current)
 			client.Env = []string{"HF_XET_DEDUPLICATION_GLOBAL_DEDUP_QUERY_ENABLED=false"} // so that it sends every byte
 			coldly("sending files that the repository has on a host that is down", func() { must(t, upload(client, repo, cp)) })
+			// A stalled host may be found down only after the commit, which could then count on it.
+			for _, host := range hosts[:2] {
+				if name == "stalled" && !slices.Contains(down, host) {
+					must(t, c.Sim("set", host, "--stall", "0"))
+					awaitStatus(t, c, func(s leaderapi.Status) bool { return !slices.Contains(nodesIn(s, leaderapi.Down), host) })
+				}
+			}
 			for _, b := range whereabouts(t, c, cp) {
 				if b.Reach.Copies < 3 && b.Reach.Shards+b.Reach.SafelyHeld < 30 {
-					t.Errorf("a bundle that was sent again rests on %s, which is down, or on another that has gone since: %+v, %+v. %v had the fault",
-						hosts[2], *b.Reach, b, hosts[:2])
+					t.Errorf("a bundle that was sent again rests on one of %v, which were down: %+v, %+v", down, *b.Reach, b)
 				}
 			}
 			pull(t, c, repo, cp)

@@ -175,6 +175,7 @@ func TestUndeleteAfterLostCommandsLooksForTheBytes(t *testing.T) {
 	commitNoise(t, c.Client(cluster.Current), gone)
 	_, weights := commitNoise(t, c.Client(cluster.Current), spared)
 	await(t, c, cluster.Drained)
+	both := hostsHold(t, c)
 	deleteRepo(t, c, gone)
 	deleteRepo(t, c, spared)
 	granary(t, c, "gc")
@@ -193,9 +194,8 @@ func TestUndeleteAfterLostCommandsLooksForTheBytes(t *testing.T) {
 	for range 2 {
 		collect(t, c)
 	}
-	// Ten shards or a kept copy would bring the file back, and both go in the background.
-	eventually(t, "the hosts have only one of the two files", func() bool { return hostsHold(t, c) < 3.3*mib })
-	must(t, c.Sim("drop-caches"))
+	// Shards are deleted in the background, and each is a sixtieth of both files'.
+	eventually(t, "the hosts have no shard of the deleted file", func() bool { return hostsHold(t, c) < 0.51*both })
 	must(t, c.Terminate(controls...))
 	for _, name := range controls {
 		must(t, c.Rollback(name))
