@@ -262,7 +262,8 @@ func TestFewOfADatasetsSmallFilesAreSearched(t *testing.T) {
 	searched := 0
 	for range files {
 		before := d.calls.Load()
-		if hasPlan(recording(rng)); d.calls.Load()-before > 1 { // The first is the file's own sample.
+		hasPlan(recording(rng))
+		if d.calls.Load()-before > 1 { // The first is the file's own sample.
 			searched++
 		}
 	}

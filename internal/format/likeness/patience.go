@@ -35,7 +35,8 @@ func (p *patience) allows(f File) bool {
 func (p *patience) note(hasFound bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.inVain++; hasFound {
+	p.inVain++
+	if hasFound {
 		p.inVain = 0
 	}
 }
