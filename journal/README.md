@@ -30,7 +30,7 @@ A calm step of 140 GB takes 7.4 s, or 2.0 times its limit, and the worst of four
    The leader gets 59 calls a GB: a confirmation and a lineage for each bundle, and `GetGenerations`, whose caller we have not found. Dense steps cost stagers 17 CPU s/GB. No run has reached step 30.
 2. **The pull.** A server that has missed a step, or the overlap, is no quicker than before. Five missed steps are untimed. A frozen gateway delays the news by up to 15 s, and weight files under 256 KiB are pulled whole.
    Churn and cold joins were timed only on four cores, where the old code met the goals too. A lost site took 2.2 copies of a small checkpoint, for no known reason.
-3. **Python.** CUDA has never run, since no GPU was to be had in four tries: `python/tests/test_cuda.py` and `test_follower_cuda.py` need only torch and the binary. Nor have ranks on several machines, or models over a few GB.
+3. **Python.** The loop takes 0.55 of the files' at 270 MB, against a goal of 0.4, and one disturbed run of 2 GB gained nothing. CUDA has never run, since no GPU was to be had in six tries: `python/tests/test_cuda.py` and `test_follower_cuda.py` need only torch and the binary. Nor have ranks on several machines, or models over a few GB.
    Ranks whose sharded shapes differ abort inside gloo, and one whose generator raises late can leave the others in a collective. The publisher pairs tensors by name, beside the one matcher.
 4. **Layouts.** Small Orbax and Zarr checkpoints miss the goal. After `hf upload`, large files of fused tensors pull 20 times their patch. Planning the pull of 600 small uncompressed files takes 2 to 3 s, where release 7 took 0.2.
    Text can now be stored as a patch, and then downloads uncompressed.
@@ -39,6 +39,7 @@ A calm step of 140 GB takes 7.4 s, or 2.0 times its limit, and the worst of four
 6. **Not begun:** `pull --serve`, byte planes from the trainer, stagers that pass copies on, the whole lab, `granary steps`, and the shorter manual.
 7. **Tests.** `make planted` has not run whole, and has no stale holder. The storms do not push with `--early`. The race detector is still off retention's trainers, and the other loosened tests stand.
    A late request's detour and the feed's restoring have only unit tests. `TestRollingUpgradeUnderLoad` takes 20 minutes and half of the pool's first room.
+   [Six tests failed](bugs/six-failures-after-holders-and-chains.md) in the last whole run, and the causes of three are likely but not shown.
 
 **Noticed:** with the overlap, "1.5 times a usual pull" is no longer a fair goal for a server that is behind, and the limit's pull no longer follows its push. A chain that has the same bundle twice, after a rollback, cannot be extended from its base,
 so that bundle goes plain. A stager's spare memory keeps old bytes until it is reused. *Keeper* still has other meanings in `gateway/rollout` and `client/pull/keeper`.

@@ -266,6 +266,27 @@ Means of the calm steps, until 90% had finished.
 Runs of 35 GB, with the same share for each rank and stager, came first. With chains and the overlap but one holder (`ebe510f0`, 26 machines), calm steps took 4.3 to 6.5 s against a limit of 2.9, and a slow stager 6.6 s.
 Those machines had AVX-512 and few other tenants, and no rank was slow. [Two holders](two-holders.md#what-separate-machines-showed) has the other two runs.
 
+### Beside the release, on one quiet machine
+
+The two ran in turn on 32 cores with no AVX-512, three times each: `bench scale --preset large --size 4GB --steps 6 --rest 2s --faults 3:slow,5:missed`, `bench step --fleets calm --steps 4` and `bench stages --size 1GB --pushes trained,trained`.
+
+| Median and range | `2b018913` | `1fe02a72` |
+|---|---|---|
+| A step of 4 GB, s; the slowest of six | 2.72 (2.71-3.29); 7.03 (6.44-9.33) | 1.87 (1.78-2.03); 2.05 (1.98-2.52) |
+| With a slow stager, over calm | 2.59 (1.96-3.43) | 1.11 (1.09-1.21) |
+| A server that has missed one step, s | 2.37 (1.89-3.49) | 0.80 (0.80-0.90) |
+| CPU s/GB: ranks; stagers | 3.52 (3.26-3.59); 4.09 (3.93-4.12) | **3.83** (3.54-3.96); 3.24 (2.84-3.58) |
+| What stagers send, over the patch | 8.9 (8.8-9.1) | **12.2** (11.5-13.2) |
+| A step of 1 GB to 16 servers, without `--early`, s; over the rival | 2.32 (2.01-2.47); 0.57 | 1.84 (1.63-1.95); 0.46 (0.40-0.48) |
+| `hf upload` of 1 GB, s: new; trained | 2.20 (2.06-3.82); 2.20 (2.17-2.52) | 2.21 (2.12-3.56); 2.29 (2.11-2.42) |
+
+`bench loop` ran once at each size on such a machine. The larger run lost 821 CPU s in 315 s to other tenants, so repeat it before you rely on it.
+
+| From the trainer's tensors to the last live model, s | By files, on `2b018913` | A plain sparse delta | The Python package | Over those two |
+|---|---|---|---|---|
+| 270 MB | 0.96 | 1.10 | 0.53 | **0.55**; 0.48 |
+| 2 GB | 3.65 | 6.57 | 3.89 | **1.07**; 0.59 |
+
 ### A patch of 1.4 GB
 
 Is it pulled within twice the links' limit by servers that take all of it? Twelve servers in three sites took four steps of 7 GB with 72% changed, without `--early`, on 24 machines.
