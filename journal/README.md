@@ -36,7 +36,7 @@ A calm step of 140 GB takes 7.4 s, or 2.0 times its limit, and the worst of four
    Text can now be stored as a patch, and then downloads uncompressed.
 5. **Releases and retention.** An old `model_100.pt` passes beside a new `model_200.pt`, as do old safetensors beside a newer `.pt`. A value head or an fp16 variant that is pushed later needs `--force`.
    Retention can still lose a step whose pieces go to different folders in no fixed order. `--min-ready` passes a new tag that has no followers.
-6. **Not begun:** `pull --serve`, byte planes from the trainer, stagers that pass copies on, the whole lab, `granary steps`, and the shorter manual.
+6. **Not begun:** `pull --serve`, byte planes from the trainer, stagers that pass copies on, the whole lab, `granary steps`, and the shorter manual, which has grown to 45,900 words.
 7. **Tests.** `make planted` has not run whole, and has no stale holder. The storms do not push with `--early`. The race detector is still off retention's trainers, and the other loosened tests stand.
    A late request's detour and the feed's restoring have only unit tests. `TestRollingUpgradeUnderLoad` takes 20 minutes and half of the pool's first room.
    [Six tests failed](bugs/six-failures-after-holders-and-chains.md) in the last whole run, and the causes of three are likely but not shown.
