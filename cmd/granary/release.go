@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"strings"
 	"sync/atomic"
 	"time"
 
@@ -55,15 +54,9 @@ func (c *releaseCmd) Validate() error {
 }
 
 func (c *releaseCmd) Run(ctx context.Context) error {
-	kind, name := c.split(c.Repo)
-	hub, _, err := hubcall.FromEnvironment(string(kind), name)
+	hub, err := c.hubOf(c.Repo)
 	if err != nil {
 		return err
-	}
-	if err := hub.CheckName(); err != nil {
-		return err
-	} else if !strings.Contains(name, "/") {
-		return fmt.Errorf("%q has no owner: write the name in full, as in admin/model", name)
 	}
 	status, err := c.status(ctx, hub)
 	if err != nil {
@@ -72,7 +65,7 @@ func (c *releaseCmd) Run(ctx context.Context) error {
 	commit, onlyLooks := status.Live.Commit, c.Revision == "" && !c.Back
 	isNew := commit == "" // Nobody can be following a tag that does not exist yet.
 	if onlyLooks && isNew {
-		return fmt.Errorf("%s has no tag %s: name a revision to make its first release", name, c.Tag)
+		return fmt.Errorf("%s has no tag %s: name a revision to make its first release", hub.Repo, c.Tag)
 	} else if !onlyLooks {
 		if commit, err = c.release(ctx, hub, status); err != nil {
 			return err

@@ -38,6 +38,7 @@ import (
 	"granary/internal/gateway/pushedblocks"
 	"granary/internal/gateway/reach"
 	"granary/internal/gateway/rollout"
+	"granary/internal/gateway/steptimes"
 	"granary/internal/gateway/tensordiff"
 	"granary/internal/gateway/tracker"
 	"granary/internal/gateway/web"
@@ -107,6 +108,7 @@ type Gateway struct {
 	pulls   *pullapi.Server
 	tracker *tracker.Tracker
 	board   *rollout.Board
+	steps   *steptimes.Log
 	watcher *rollout.Watcher
 	reach   *reach.Watcher
 	mirror  *mirror.Server // nil without an upstream
@@ -137,7 +139,9 @@ func New(cfg Config) (g *Gateway, err error) {
 	g.worker = hashrelay.NewWorker(bundles, nil, cfg.Cluster.Roster, cfg.Memory/16)
 	g.hasher = filehash.New(filehash.Config{Cluster: cfg.Cluster, Cache: g.cache, Files: g.reader, Dedup: g.finder, Kept: bundles.Kept,
 		Relay: hashrelay.NewClient(cfg.Cluster, g.worker), Worker: g.worker, Memory: cfg.Memory / 16, ReceiptMemory: heap / 16})
-	g.patches = patchplan.New(patchplan.Config{Cluster: cfg.Cluster, Files: g.reader, Bundles: bundles, Dedup: g.finder, Memory: cfg.Memory / 16})
+	g.steps = steptimes.New(cfg.Cluster, cfg.Self.Name, heap/32)
+	g.patches = patchplan.New(patchplan.Config{Cluster: cfg.Cluster, Files: g.reader, Bundles: bundles, Dedup: g.finder, Memory: cfg.Memory / 16,
+		Timed: g.steps.Stored})
 	uploads := ingest.New(ingest.Config{Cluster: cfg.Cluster, Staging: upload.New(cfg.Cluster, uploadMemory), Cache: g.cache,
 		Reader: g.reader, Dedup: g.finder, Hasher: g.hasher, Patches: g.patches, Feed: feed.NewWriter(cfg.Cluster, heap/32), PlacementWait: cfg.PlacementWait})
 	downloads := download.New(download.Config{Cluster: cfg.Cluster, Secret: cfg.Secret, Cache: g.cache, Reader: g.reader,
@@ -158,7 +162,8 @@ func New(cfg Config) (g *Gateway, err error) {
 	g.tracker = tracker.New(cfg.Cluster, cfg.Secret, cfg.TrustedProxies, max(heap-leastHeap, 0)/16)
 	pulls.Track(mux, g.tracker)
 	g.board = rollout.New(cfg.Cluster, cfg.Self.Name, cfg.Dir, max(heap-leastHeap, 0)/16)
-	pulls.Watch(mux, g.board)
+	pulls.Watch(mux, g.board, g.steps)
+	pulls.ServeSteps(mux, g.steps)
 	pulls.Follow(mux, mux, g.watcher)
 	pulls.Release(mux, g.board)
 	operators := admin.New(auth)
@@ -167,8 +172,8 @@ func New(cfg Config) (g *Gateway, err error) {
 	mux.Handle(admin.Prefix, operators)
 	oauth.Register(mux, cfg.Cluster)
 	pages := web.New(web.Config{Auth: auth, Files: uploads, Reader: g.reader, Operators: operators, SearchMemory: int(heap / 32),
-		Tensors: tensordiff.Comparer{Files: g.reader, Index: bundles.Index}})
-	mux.Handle("/", hub.New(hub.Config{Auth: auth, Files: uploads, Reader: g.reader, Hasher: g.hasher, Xet: xet, LFS: large, Fallback: pages}))
+		Tensors: tensordiff.Comparer{Files: g.reader, Index: bundles.Index}, Steps: g.steps})
+	mux.Handle("/", hub.New(hub.Config{Auth: auth, Files: uploads, Reader: g.reader, Hasher: g.hasher, Xet: xet, LFS: large, Steps: g.steps, Fallback: pages}))
 	g.Handler = api.Accept(memory.NewBudget(requestMemory(heap)), observe(g.onceJoined(mux)))
 	if cfg.Mirror.Upstream != "" {
 		g.mirror, err = mirror.New(cfg.Mirror, auth, g.Handler)
@@ -210,6 +215,7 @@ func (g *Gateway) Register(mux *http.ServeMux) {
 	g.cache.Register(mux)
 	g.tracker.Register(mux)
 	g.board.Register(mux)
+	g.steps.Register(mux)
 	g.pushed.Notices.Register(mux)
 	g.hasher.Register(mux)
 	g.worker.Register(mux)
@@ -238,6 +244,7 @@ func (g *Gateway) Run(ctx context.Context) error {
 	group.Go(func() error { return g.reach.Run(ctx) })
 	group.Go(func() error { return g.board.Run(ctx) })
 	group.Go(func() error { return g.board.Measure(ctx, g.cfg.Cluster) })
+	group.Go(func() error { return g.steps.Run(ctx) })
 	group.Go(func() error { return g.watcher.Run(ctx) })
 	group.Go(func() error { return g.tracker.Run(ctx) })
 	group.Go(func() error { return g.patches.Run(ctx) })

@@ -25,6 +25,7 @@ var permits = []permit{
 	{Gateway, Gateway, []string{"/v1/health", "/v1/node/process", "/v1/cache/load", "/v2/cache/pages", "/v2/cache/ping",
 		"/v1/files/uses", "/v1/hash/leg", "/v1/hash/furthest", "/v2/files/expect", "/v2/files/arrived", "/v1/gateway/announce",
 		"/v6/gateway/reports", "/v6/gateway/sums", "/v8/gateway/early"}},
+	{Gateway, Gateway, []string{"/v8/gateway/step-events"}},
 	{Gateway, Host, []string{"/v1/ping", "GET /v1/pieces/"}},
 
 	{Stager, Control, slices.Concat(membership, []string{"/v1/keeper/poll", "/v1/keeper/done", "/v2/keeper/top-up"})},

@@ -21,6 +21,8 @@ type PartHeader struct {
 	Attempt []byte `json:"attempt,omitempty"`
 	// Head is where the sender has seen the branch. If it is still there, the only part of a step is committed at once.
 	Head string `json:"head,omitempty"`
+	// Millis is how long the sender has been at this push. Only `granary steps` shows it.
+	Millis int64 `json:"millis,omitempty"`
 }
 
 // PartWait waits some seconds for news of a step. If Confirm is set, it first answers that roll call.

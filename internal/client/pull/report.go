@@ -42,7 +42,7 @@ type reporter struct {
 	report                 progress.Report // its State is empty until the first pull has a commit
 	stopping               context.Context // see stopWith
 	isAside                bool            // see putAside
-	began                  time.Time
+	began, ended           time.Time
 	files                  *Progress
 	hubBefore, peersBefore int64 // the bytes that had been received when the pull began
 }
@@ -113,6 +113,9 @@ func (r *reporter) begin(head progress.Head, files *Progress, hubBefore int64) {
 func (r *reporter) end(bytes Bytes, reloads bool, err error) {
 	r.noteFolder()
 	r.update(func() {
+		if r.report.State != progress.Finished {
+			r.ended = time.Now()
+		}
 		r.report.State, r.report.Hub, r.report.Peers = progress.Finished, bytes.Hub, bytes.Peers
 		r.report.Error, r.report.Reloading = "", reloads && err == nil
 		if r.report.Reloading {
@@ -217,6 +220,10 @@ func (r *reporter) current() progress.Report {
 	}
 	r.report.Millis = max(r.report.Millis+1, time.Since(r.began).Milliseconds())
 	r.report.Sent = max(r.report.Sent+1, r.report.Started+time.Since(r.started).Microseconds())
+	r.report.FinishedFor = 0
+	if r.report.State == progress.Finished {
+		r.report.FinishedFor = time.Since(r.ended).Milliseconds()
+	}
 	r.report.Stopped = r.stopping != nil && r.stopping.Err() != nil
 	r.report.Done, r.report.Total = r.files.Done.Load(), r.files.Total.Load()
 	if r.report.State == progress.Pulling && !r.report.Reloading {

@@ -45,6 +45,7 @@ func (p *Pusher) commit(ctx context.Context, files []*file) (string, error) {
 			header.Indexes[f.path] = found.Shards
 		}
 	}
+	header.Millis = time.Since(p.times.start).Milliseconds() + 1
 	state, err := p.Hub.SendPart(ctx, p.Branch, header, p.Message, added, content)
 	if err == nil {
 		state, err = p.await(ctx, header.Sender, state)

@@ -59,6 +59,8 @@ type Report struct {
 	State     State  `json:"state"`
 	Error     string `json:"error,omitempty"`
 	Reloading bool   `json:"reloading,omitempty"` // the files are in place, and the command of --exec has not succeeded yet
+	// FinishedFor is the milliseconds since the State became Finished, and otherwise zero.
+	FinishedFor int64 `json:"finished_for,omitempty"`
 
 	Done  int64 `json:"done"` // of the files' Total bytes, how many are on the disk
 	Total int64 `json:"total"`
@@ -89,7 +91,7 @@ func (r Report) Check() error {
 		return errors.New("a report needs a commit id")
 	case !slices.Contains([]State{Pulling, Finished, Failed}, r.State):
 		return errors.New("a report's state is pulling, finished or failed")
-	case min(r.Millis, r.Done, r.Total, r.Hub, r.Peers) < 0 || max(r.Done, r.Total, r.Hub, r.Peers) > maxCount || r.Millis > maxMillis:
+	case min(r.Millis, r.FinishedFor, r.Done, r.Total, r.Hub, r.Peers) < 0 || max(r.Done, r.Total, r.Hub, r.Peers) > maxCount || max(r.Millis, r.FinishedFor) > maxMillis:
 		return errors.New("a report has a count that is out of range")
 	case r.Started < 0 || r.Sent < r.Started:
 		return errors.New("a report cannot be sent before its process started")

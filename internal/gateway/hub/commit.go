@@ -12,12 +12,14 @@ import (
 	"granary/internal/catalog/repos/committing"
 	"granary/internal/catalog/repos/revisions"
 	"granary/internal/catalog/repos/trees"
+	"granary/internal/clock"
 	"granary/internal/format/refname"
 	"granary/internal/gateway/api"
 	"granary/internal/gateway/filehash"
 	"granary/internal/gateway/memory"
 	"granary/internal/gateway/preupload"
 	"granary/internal/gateway/repowrite"
+	"granary/internal/gateway/steptimes"
 	"granary/internal/upload"
 )
 
@@ -105,8 +107,12 @@ func (c *call) preupload() error {
 	out := make([]uploadMode, len(req.Files))
 	var large []filehash.Announced
 	var toUpload int64
+	var wanted []string
 	for i, f := range req.Files {
 		out[i] = uploadMode{Path: f.Path, Mode: "regular", Ignored: advice[i].Ignored}
+		if !advice[i].Ignored {
+			wanted = append(wanted, f.Path)
+		}
 		if advice[i].Large {
 			out[i].Mode = "lfs"
 			if !advice[i].Ignored {
@@ -130,6 +136,7 @@ func (c *call) preupload() error {
 	if err := c.process().NoteUpload(paths, func(i int) bool { return advice[i].Ignored }); err != nil {
 		return err
 	}
+	c.Steps.Began(c.push(steptimes.NameOfUpload(wanted)))
 	return c.reply(object{"files": out, "commitOid": head.ID.String()})
 }
 
@@ -153,6 +160,7 @@ func (c *call) commit() error {
 }
 
 func (c *call) commitFrom(body io.Reader) error {
+	came := clock.Now()
 	head, err := c.mayCommit(c.flag("create_pr"))
 	if err != nil {
 		return err
@@ -174,9 +182,21 @@ func (c *call) commitFrom(body io.Reader) error {
 	} else if made.Confirm != 0 {
 		return c.process().AskAgain(made.Confirm)
 	}
+	if !made.Repeated {
+		c.Steps.Committed(c.push(steptimes.NameOfUpload(addedPaths(cmd.Changes))), made.ID, came)
+	}
 	out := object{"success": true, "commitOid": made.ID.String(), "commitUrl": c.pageOfCommit(made.ID)}
 	if made.Pull != 0 {
 		out["pullRequestUrl"] = fmt.Sprint(c.pageOf(c.repo), "/discussions/", made.Pull)
 	}
 	return c.reply(out)
+}
+
+func addedPaths(changes []trees.Change) (paths []string) {
+	for _, change := range changes {
+		if change.Kind != trees.NoEntry {
+			paths = append(paths, change.Path)
+		}
+	}
+	return paths
 }

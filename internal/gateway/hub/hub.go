@@ -23,6 +23,7 @@ import (
 	"granary/internal/gateway/modelinfo"
 	"granary/internal/gateway/reporead"
 	"granary/internal/gateway/repowrite"
+	"granary/internal/gateway/steptimes"
 	"granary/internal/gateway/xetapi"
 )
 
@@ -34,6 +35,7 @@ type Config struct {
 	Hasher *filehash.Hasher
 	Xet    *xetapi.Server
 	LFS    *lfs.Server
+	Steps  *steptimes.Log
 	// Fallback, if set, gets every request that is not for the API.
 	Fallback http.Handler
 }

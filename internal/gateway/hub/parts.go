@@ -14,9 +14,11 @@ import (
 	"granary/internal/catalog/remote"
 	"granary/internal/catalog/repos/parts"
 	"granary/internal/client/hubapi"
+	"granary/internal/clock"
 	"granary/internal/format/gitobj"
 	"granary/internal/gateway/api"
 	"granary/internal/gateway/repowrite"
+	"granary/internal/gateway/steptimes"
 )
 
 // partWait is the longest that a request waits for news of its step.
@@ -33,7 +35,23 @@ func inAnyOrder[T any](c *call, cmd catalog.Command[T]) (T, error) {
 	return api.Do(api.Lookup{Request: c.Request.WithContext(remote.InAnyOrderAsUser(c.Request.Context())), Cluster: c.Cluster}, cmd)
 }
 
+// push names the caller's push for the log of steps.
+func (c *call) push(name string) steptimes.Push {
+	return steptimes.Push{Repo: c.repo.ID, User: c.caller.ID, Revision: c.rev(), Name: name}
+}
+
+// commitParts answers the request that ends a roll call.
+func (c *call) commitParts(last parts.Confirm) error {
+	came := clock.Now()
+	state, gap, err := c.writer().CommitParts(last)
+	if state.Commit != (gitobj.Oid{}) && !state.Repeated {
+		c.Steps.Committed(c.push(last.Name), state.Commit, came)
+	}
+	return c.replyPart(state, gap, err)
+}
+
 func (c *call) sendPart() error {
+	came := clock.Now()
 	writer, head, err := c.writer().AtStart()
 	if err != nil {
 		return err
@@ -52,10 +70,11 @@ func (c *call) sendPart() error {
 	if err := send.Check(); err != nil {
 		return err
 	}
+	c.Steps.Arrived(c.push(header.Step), steptimes.Rank{Number: header.Part, Of: header.Parts, Sender: header.ID, Millis: header.Millis}, came)
 	state, err := inAnyOrder(c, send)
 	// A roll call would show that the request has not come late. But while the branch has not moved, a late one undoes nothing.
 	if only := (parts.Confirm{Sender: send.Sender, Call: state.Call}); header.Parts == 1 && header.Head == head.ID.String() && only.IsLast(state) {
-		return c.replyPart(c.writer().CommitParts(only))
+		return c.commitParts(only)
 	}
 	return c.replyPart(state, "", err)
 }
@@ -83,7 +102,7 @@ func (c *call) awaitPart(req hubapi.PartWait) (err error) {
 	}
 	switch isOver := state.Call == (parts.Call{}); {
 	case answer.IsLast(state):
-		return c.replyPart(c.writer().CommitParts(answer))
+		return c.commitParts(answer)
 	case !isOver && !state.Asks(answer.Part):
 		// After a wait for parts, the news is nearly always a roll call. If it is not, the answer to it brings the real state.
 		if now := c.awaitCall(answer.Step, state); now != (parts.Call{}) && lacksParts(state) {

@@ -161,6 +161,7 @@ func (a *arriving) store(ctx context.Context, table bundle.Table, frames []byte)
 	defer cancel()
 	whole := recode.Whole{Flow: a.to.Flow(), BundlePlan: a.approved.BundlePlan, Table: table, PatchLen: a.found.PatchLen}
 	keeper, _ := kept.Keeper(a.Cluster.Roster(), a.approved.MainBase)
+	defer a.noteTime(a.to.Repo, keeper.Name, time.Now())
 	ref, err := a.callWhileUp(limited, keeper, true, func(ctx context.Context, stager rpc.Peer) (bundle.Ref, error) {
 		return recode.WholeMethod.Call(ctx, a.Cluster.RPC, stager, whole, frames)
 	})

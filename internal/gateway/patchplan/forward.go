@@ -125,7 +125,7 @@ func (p *Planner) offer(ctx context.Context, o *offer, offered recode.Offered, b
 	bulk := make(chan []byte, 1)
 	go func() {
 		defer cancel()
-		isGiven := false
+		began, isGiven := time.Now(), false
 		select {
 		case isGiven = <-o.verdict:
 		case <-ctx.Done():
@@ -133,6 +133,7 @@ func (p *Planner) offer(ctx context.Context, o *offer, offered recode.Offered, b
 		if isGiven {
 			bulk <- body
 			<-ctx.Done()
+			p.noteTime(offered.Flow.Repo, o.to.Name, began)
 		} else {
 			close(bulk)
 			clock.Sleep(calling, silentFor)

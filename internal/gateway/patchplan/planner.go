@@ -10,12 +10,14 @@ package patchplan
 
 import (
 	"granary/internal/bundleread"
+	"granary/internal/catalog"
 	"granary/internal/catalog/remote"
 	"granary/internal/fair"
 	"granary/internal/gateway/dedup"
 	"granary/internal/gateway/fileread"
 	"granary/internal/gateway/memory"
 	"granary/internal/hedge"
+	"time"
 )
 
 // leastSize is that of the smallest file or bundle that is worth a patch.
@@ -28,6 +30,8 @@ type Config struct {
 	Bundles *bundleread.Reader
 	Dedup   *dedup.Finder
 	Memory  int64
+	// Timed, if set, is told how long a stager has taken for a bundle, or had when it was overtaken.
+	Timed func(repo catalog.RepoID, stager string, took time.Duration)
 }
 
 // Planner is one gateway's part in storing uploads as patches. A nil Planner does nothing, which suits tests that have no leader.
@@ -53,3 +57,9 @@ func New(cfg Config) *Planner {
 }
 
 func (p *Planner) isOff() bool { return p == nil }
+
+func (p *Planner) noteTime(repo catalog.RepoID, stager string, began time.Time) {
+	if p.Timed != nil {
+		p.Timed(repo, stager, time.Since(began))
+	}
+}

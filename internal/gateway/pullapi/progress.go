@@ -7,6 +7,7 @@ import (
 	"granary/internal/format/progress"
 	"granary/internal/gateway/api"
 	"granary/internal/gateway/rollout"
+	"granary/internal/gateway/steptimes"
 )
 
 // maxReport bounds the bytes of a report. It is enough for the longest texts that are allowed, even if JSON escapes
@@ -17,13 +18,15 @@ const maxReport = 8 << 10
 const maxAskedFor = 256
 
 // Watch adds the route by which servers report their progress.
-func (s *Server) Watch(mux api.Router, board *rollout.Board) {
+func (s *Server) Watch(mux api.Router, board *rollout.Board, steps *steptimes.Log) {
 	record := s.patientRoute(func(c *call) error {
 		report, err := readReport(c.w, c.Request)
 		if err != nil {
 			return err
 		}
-		board.Record(c.caller.Name, rollout.IsOutsider(c.caller.Identity, c.repo), c.repo.DisplayName(), askedFor(c.Request), c.repo.ID, report)
+		isOutsider := rollout.IsOutsider(c.caller.Identity, c.repo)
+		board.Record(c.caller.Name, isOutsider, c.repo.DisplayName(), askedFor(c.Request), c.repo.ID, report)
+		steps.Reported(c.repo.ID, c.caller.ID, isOutsider, report)
 		c.w.WriteHeader(http.StatusNoContent)
 		return nil
 	})

@@ -29,7 +29,7 @@ func newFollowed(t *testing.T) *followed {
 	hub, mux := hubtest.New(t), api.NewMux()
 	hub.Auth.AnonymousRead = true
 	board := rollout.New(hub.Cluster, "gateway-0", "", 1<<20)
-	New(hub.Auth, nil, hub.Reader, nil, 1<<20).Watch(mux, board)
+	New(hub.Auth, nil, hub.Reader, nil, 1<<20).Watch(mux, board, nil)
 	mux.Handle("/", hub.Server)
 	hub.Listen(mux)
 	return &followed{Hub: hub, board: board}

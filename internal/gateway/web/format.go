@@ -25,6 +25,7 @@ var helpers = template.FuncMap{
 	"base":    path.Base,
 	"percent": percent,
 	"share":   share,
+	"plus":    func(a, b int) int { return a + b },
 	"minus":   func(a, b int64) int64 { return a - b },
 }
 

@@ -25,6 +25,7 @@ import (
 	"granary/internal/gateway/oauth"
 	"granary/internal/gateway/reporead"
 	"granary/internal/gateway/repowrite"
+	"granary/internal/gateway/steptimes"
 	"granary/internal/gateway/tensordiff"
 )
 
@@ -53,6 +54,7 @@ type Config struct {
 	Reader    reporead.Source
 	Operators *admin.Server // the pages for accounts and operators show what this API answers
 	Tensors   tensordiff.Comparer
+	Steps     *steptimes.Log
 	// SearchMemory is how many bytes of the model cards' words are kept for searching.
 	SearchMemory int
 }
@@ -63,13 +65,14 @@ type site struct {
 	source    reporead.Source
 	operators *admin.Server
 	tensors   tensordiff.Comparer
+	stepLog   *steptimes.Log
 	cards     *cardIndex
 }
 
 // New returns the handler of every page.
 func New(cfg Config) http.Handler {
 	auth := cfg.Auth
-	s := &site{auth, cfg.Files, cfg.Reader, cfg.Operators, cfg.Tensors, &cardIndex{cluster: auth.Cluster, source: cfg.Reader, budget: cfg.SearchMemory}}
+	s := &site{auth, cfg.Files, cfg.Reader, cfg.Operators, cfg.Tensors, cfg.Steps, &cardIndex{cluster: auth.Cluster, source: cfg.Reader, budget: cfg.SearchMemory}}
 	// A model's URLs start with its owner's name, so they would overlap the others on one mux.
 	fixed, models := api.NewMux(), api.NewMux()
 	fixed.Handle("GET /static/{file}", http.FileServerFS(assets))
@@ -110,6 +113,7 @@ func New(cfg Config) http.Handler {
 		"/commits":                 (*webPage).history,
 		"/commits/{rev...}":        (*webPage).history,
 		"/commit/{rev}":            (*webPage).commit,
+		"/steps":                   (*webPage).steps,
 		"/compare":                 (*webPage).compare,
 		"/discussions":             (*webPage).discussions,
 		"/discussions/{num}":       (*webPage).discussion,
