@@ -42,6 +42,8 @@ type detours struct {
 	lookUp func(ctx context.Context, network, host string) ([]netip.Addr, error)
 	spares hedge.Budget
 	wait   atomic.Int64 // how long urgent answers usually take to begin
+	// pulsesAwaited is how many pulses each kind of held request may miss, or zero if none has come yet.
+	pulsesAwaited [numHeld]atomic.Int64
 
 	mu         sync.Mutex
 	preferred  netip.Addr // zero for whichever address the usual transport dials
@@ -114,6 +116,9 @@ func (d *detours) RoundTrip(req *http.Request) (*http.Response, error) {
 				}()
 			}
 			d.learn(req, first, preferred)
+			if h, isHeld := req.Context().Value(heldKey{}).(*hold); isHeld && first.err == nil {
+				h.leave.Store(new(func() { d.leave(req, first) }))
+			}
 			return first.resp, first.err
 		}
 	}
@@ -173,6 +178,16 @@ func (d *detours) hasBalancer() bool {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	return d.isBalanced
+}
+
+// leave prefers another address than that of a leg whose answer has begun and then stalled.
+func (d *detours) leave(req *http.Request, l *leg) {
+	next, _ := d.otherThan(context.WithoutCancel(req.Context()), req, l)
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.preferred == l.to {
+		d.preferred = next
+	}
 }
 
 // learn takes the leg that has ended a request, which began while an address was preferred.

@@ -11,7 +11,6 @@ import (
 	"net/http"
 	"net/url"
 	"regexp"
-	"time"
 
 	"granary/internal/format/gitobj"
 	"granary/internal/format/progress"
@@ -42,30 +41,36 @@ func (c *Client) Head(ctx context.Context, revision string) (head progress.Head,
 }
 
 // NextHead is like Head, but the hub answers only once the head differs from the known one, or after progress.Hold.
-// It is tried only once, and gives up soon on a gateway that has frozen.
+// It is tried only once, and gives up soon on a gateway that has frozen. It may fail with ErrOldNews.
 //
 // If wish is set, the hub may go on to send a preview of the head's commit, which NextHead does not wait for.
 func (c *Client) NextHead(ctx context.Context, revision string, known progress.Head, wish *pullpatch.Wish) (head progress.Head, _ *Preview, _ error) {
-	r := request{method: http.MethodGet, path: fmt.Sprint(c.headPath(revision), "?known=", known.Digest())}
+	r := request{method: http.MethodGet, path: fmt.Sprint(c.headPath(revision), "?known=", known.Digest(), "&", progress.PulseParameter, "=true")}
 	if wish != nil {
 		r.path += "&" + wish.Query()
 	}
 	preview, heard := &Preview{arrived: make(chan struct{})}, make(chan error, 2)
 	go func() {
 		defer close(preview.arrived)
-		ctx, cancel := context.WithTimeoutCause(ctx, progress.Hold+5*time.Second, errStalled)
-		defer cancel()
+		ctx, hold, end := c.hold(ctx, heldHead)
+		defer end()
 		// Another client counts the bytes, since a preview belongs to the pull that opens it.
-		heard <- c.About(c.Type, c.Repo).try(ctx, r, &headway{}, func(resp *http.Response) error {
+		heard <- hold.outcome(c.About(c.Type, c.Repo).try(ctx, r, &headway{}, func(resp *http.Response) error {
 			body := bufio.NewReader(io.LimitReader(resp.Body, maxAnswer))
 			line, err := body.ReadBytes('\n')
-			if err != nil && !errors.Is(err, io.EOF) {
-				return err
+			for ; string(line) == "\n" && !hold.wasPaused(); line, err = body.ReadBytes('\n') {
+				if body.Buffered() == 0 { // Otherwise a proxy may have held it back.
+					hold.notePulse()
+				}
 			}
+			if hold.wasPaused() || err != nil && (!errors.Is(err, io.EOF) || len(line) == 0) {
+				return err // After pulses the hub cannot refuse, and leaves that to the next request.
+			}
+			hold.isAnswered.Store(true)
 			heard <- decodeJSON(resp, line, &head)
 			preview.wire, _ = io.ReadAll(body) // Open refuses one that was cut short.
 			return nil
-		})
+		}))
 	}()
 	err := <-heard
 	head, err = c.checkHead(head, err)

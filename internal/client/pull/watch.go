@@ -4,12 +4,14 @@ package pull
 
 import (
 	"context"
+	"errors"
 	"math/rand/v2"
 	"sync"
 	"time"
 
 	"granary/internal/client/hubapi"
 	"granary/internal/client/hubcall"
+	"granary/internal/client/pull/parts"
 	"granary/internal/clock"
 	"granary/internal/format/progress"
 	"granary/internal/format/pullpatch"
@@ -79,7 +81,13 @@ func (w *watch) run(ctx context.Context, p *Puller) {
 			ask = progress.Head{} // That the revision is back is news too.
 		}
 		head, preview, err := p.Hub.NextHead(ctx, p.Revision, ask, p.wishAfter(known))
-		if err != nil && hubapi.Transient(err) {
+		if errors.Is(err, hubcall.ErrOldNews) {
+			if time.Since(asked) > hubcall.WarmEvery { // The connections have closed, and catching up will need them all.
+				go p.Hub.Warm(ctx, parts.MostPatchesAtOnce)
+			}
+			answered = time.Now()
+			continue
+		} else if err != nil && hubapi.Transient(err) {
 			failures++
 			if time.Since(answered) > hubcall.Brief {
 				w.tell(known, nil, p.unconfirmed(err))

@@ -77,7 +77,7 @@ type Result struct {
 // Plan matches one file. Bytes that cannot be read resemble nothing, so the result is of use even with an error.
 func (m *Matcher) Plan(ctx context.Context, f File) (Result, error) {
 	w := &walk{reader: reader{Matcher: m, ctx: ctx}, file: f}
-	isLeftOut := !m.patience.allows(f)
+	isLeftOut := !m.patience.allows(f, m.Hub != nil)
 	if f.Size < leastProbes*2*probeLen || isLeftOut && m.Hub != nil { // Only a push needs to know whether it is compressed.
 		return Result{}, nil
 	}

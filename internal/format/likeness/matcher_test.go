@@ -311,3 +311,30 @@ func FuzzPlan(f *testing.F) {
 		must.Get((&disk{}).add("a", old[:30_001]).add("b", old[30_001:]).add("c", old[:9]).plan(t, "new", content))
 	})
 }
+
+func TestTheHubReadsADatasetOfSmallFilesInFewCalls(t *testing.T) {
+	const files = 400
+	rng, d := rand.New(rand.NewPCG(1, 1)), &disk{}
+	old, next := versions(checkpoint.BF16, checkpoint.Step, 1, 200_000)
+	for i := range files {
+		d.add(fmt.Sprint(i, ".wav"), recording(rng))
+	}
+	m := &likeness.Matcher{Bases: d.add("weights", old).bases, Read: d.read, Hub: d}
+	hasPlan := func(content []byte) bool {
+		d.files["new"] = content
+		return must.Get(m.Plan(t.Context(), likeness.File{ID: "new", Size: int64(len(content))})).Plan != nil
+	}
+	for range files {
+		hasPlan(recording(rng))
+	}
+	if d.calls.Load() > files/2 {
+		t.Errorf("%d files took %d reads", files, d.calls.Load())
+	}
+	missed := 0
+	for missed < 10e6 && !hasPlan(next[50_000:]) {
+		missed += len(next) - 50_000
+	}
+	if !hasPlan(next[50_000:]) {
+		t.Error("10 MB of moved weights that came after the dataset got no plan")
+	}
+}

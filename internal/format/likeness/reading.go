@@ -27,10 +27,11 @@ const (
 	// A search covers searchedPerByte bytes of the bases for each new one, or leastSearched if that is more.
 	searchedPerByte, leastSearched = 4, 8 << 30
 	// Leads are read for partLen bytes at a time, or for partLeads leads if they lie pages apart.
-	partLen, partLeads, partsAtOnce = 256 << 10, 256, 8
+	partLen, partLeads      = 256 << 10, 256
+	hubReadLen, readsAtOnce = 1 << 20, 6
 
 	// walkMemory bounds what searching one file takes, apart from its plan and a large index of all the bases.
-	walkMemory = keptLen + partsAtOnce*partLen + 16*windowLen
+	walkMemory = keptLen + readsAtOnce*hubReadLen + 16*windowLen
 )
 
 // ReadFiles is a Matcher's Read for files whose IDs are their local paths.
@@ -206,27 +207,18 @@ func (w *walk) sample(stretches patch.Request) (sampled, error) {
 	}
 	found, room := make([][]uint64, len(parts)), 0
 	var reading errgroup.Group
-	reading.SetLimit(partsAtOnce)
+	reading.SetLimit(readsAtOnce)
+	// On the hub a call costs as much as a megabyte, so several parts share one.
+	first, size := 0, 0
 	for i, part := range parts {
 		found[i] = make([]uint64, (int64(part.Len)-8)/grain+1)
-		room += len(found[i]) + memoryPerTerm/MemoryPerChunk
-		reading.Go(func() error {
-			request, step := patch.Request{part}, grain
-			if isSparse {
-				request, step = nil, 8
-				for j := range int64(len(found[i])) {
-					request = append(request, part.Clip(part.Offset+j*grain, part.Offset+j*grain+8))
-				}
-			}
-			data := make([]byte, request.Len())
-			if err := cmp.Or(w.ctx.Err(), w.Read(w.ctx, request, data)); err != nil {
-				return err
-			}
-			for j := range found[i] {
-				found[i][j] = binary.LittleEndian.Uint64(data[int64(j)*step:])
-			}
-			return nil
-		})
+		room, size = room+len(found[i])+memoryPerTerm/MemoryPerChunk, size+part.Len
+		if w.Hub != nil && i+1 < len(parts) && size+parts[i+1].Len <= hubReadLen && i+1-first < partLeads {
+			continue
+		}
+		some, into := parts[first:i+1], found[first:i+1]
+		reading.Go(func() error { return w.readLeads(some, into, grain, isSparse) })
+		first, size = i+1, 0
 	}
 	err := reading.Wait()
 	x := sampled{NewIndex(room), grain, longestStride * grain}
@@ -239,4 +231,32 @@ func (w *walk) sample(stretches patch.Request) (sampled, error) {
 		})
 	}
 	return x, err
+}
+
+// readLeads fills in the leads of some parts, by one call. If they are sparse, it reads nothing else.
+func (w *walk) readLeads(parts patch.Request, leads [][]uint64, grain int64, isSparse bool) error {
+	request := parts
+	if isSparse {
+		request = nil
+		for i, part := range parts {
+			for j := range int64(len(leads[i])) {
+				request = append(request, part.Clip(part.Offset+j*grain, part.Offset+j*grain+8))
+			}
+		}
+	}
+	data := make([]byte, request.Len())
+	if err := cmp.Or(w.ctx.Err(), w.Read(w.ctx, request, data)); err != nil {
+		return err
+	}
+	for i, part := range parts {
+		step, length := int(grain), part.Len
+		if isSparse {
+			step, length = 8, 8*len(leads[i])
+		}
+		for j := range leads[i] {
+			leads[i][j] = binary.LittleEndian.Uint64(data[j*step:])
+		}
+		data = data[length:]
+	}
+	return nil
 }

@@ -11,6 +11,10 @@ import (
 // Hold is the longest that the hub holds a follower's request while its Head stays the same.
 const Hold = 10 * time.Second
 
+// PulseEvery is how often the hub shows that it still holds a request, if that has the PulseParameter. Before a Head a pulse is an
+// empty line. So the follower soon notices a gateway that has frozen.
+const PulseEvery, PulseParameter = 400 * time.Millisecond, "pulse"
+
 // Head is what a revision names.
 type Head struct {
 	Commit string `json:"commit"`

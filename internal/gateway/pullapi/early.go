@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"time"
 
 	"github.com/fxamacker/cbor/v2"
 
@@ -37,9 +38,13 @@ func (c *call) watchEarly() error {
 	c.w.Header().Set("Cache-Control", "no-store")
 	c.w.Header().Set("X-Accel-Buffering", "no")
 	listener := newListener(watch)
-	for {
+	var pulses <-chan time.Time
+	if api.Flag(c.Request.URL.Query().Get(progress.PulseParameter)) {
+		pulses = time.Tick(progress.PulseEvery)
+	}
+	for isPulseDue := false; ; {
 		all, changed := c.patches.pushed.Notices.Latest(c.repo.ID, c.Request.PathValue("branch"))
-		if news, notices := listener.next(all); len(notices) > 0 {
+		if news, notices := listener.next(all); len(notices) > 0 || isPulseDue {
 			if news.Attempt != "" {
 				news.Signers = c.patches.signers()
 			}
@@ -51,6 +56,9 @@ func (c *call) watchEarly() error {
 		_ = clock.Sleep(ctx, remote.Beat) // A fleet's gateway would otherwise write each notice to each follower by itself.
 		select {
 		case <-changed:
+			isPulseDue = false
+		case <-pulses:
+			isPulseDue = true
 		case <-ctx.Done():
 			return nil
 		}

@@ -26,22 +26,29 @@ func (s *Server) Follow(mux api.Router, hubAPI http.Handler, watcher *rollout.Wa
 			head = rollout.HeadOf(c.repo.ID, found)
 			return err
 		})
+		w.Header().Set("Cache-Control", "no-store")
 		known := r.URL.Query().Get("known")
 		err := lookUp(w, onTheBeat(r, known != ""))
 		if err == nil && head.Digest() == known {
 			memory.Restart(r.Context())
+			stop := pulse(w, r)
 			isNews := watcher.Await(r.Context(), rev, known)
 			if r.Context().Err() != nil {
+				stop()
 				return nil // A follower that stops is no failure of the hub's.
 			}
-			err = lookUp(w, onTheBeat(r, !isNews))
+			err = lookUp(&keptAnswer{header: http.Header{}}, onTheBeat(r, !isNews)) // w is still pulsing.
+			if hasBegun := stop(); err != nil && hasBegun {
+				return nil // The follower asks again, and is refused then.
+			}
 		}
 		if err != nil {
 			return err
 		}
-		w.Header().Set("Cache-Control", "no-store")
 		if !api.Flag(r.URL.Query().Get("preview")) || head.Digest() == known || head.Unfinished != "" {
-			return api.JSON(w, http.StatusOK, head)
+			w.Header().Set("Content-Type", "application/json")
+			api.AppendJSON(w, head)
+			return nil
 		}
 		// The head leaves at once, since it may call off a pull that is under way.
 		w.Header().Set("Content-Type", "application/octet-stream")
@@ -51,6 +58,15 @@ func (s *Server) Follow(mux api.Router, hubAPI http.Handler, watcher *rollout.Wa
 		}
 		return nil
 	}))
+}
+
+// pulse sends pulses until stop is called, if the follower has asked for them.
+func pulse(w http.ResponseWriter, r *http.Request) (stop func() (hasBegun bool)) {
+	if !api.Flag(r.URL.Query().Get(progress.PulseParameter)) {
+		return func() bool { return false }
+	}
+	w.Header().Set("X-Accel-Buffering", "no")
+	return api.KeepAlive(w, progress.PulseEvery, "application/octet-stream", func() string { return "\n" })
 }
 
 // onTheBeat has a request that can wait share its confirmation with all others that can.

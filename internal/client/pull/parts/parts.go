@@ -50,8 +50,8 @@ type Patches interface {
 	Set
 	// EndServing is called by a Fetcher that has served the set, once it has stopped. The pieces may then be freed.
 	EndServing()
-	// IsEarlier reports whether they are of a step that this server has missed, and that its fleet is therefore not taking now.
-	IsEarlier() bool
+	// IsBehind reports whether this server is catching up on several steps, which its fleet is therefore not taking now.
+	IsBehind() bool
 }
 
 // Growing is Patches whose parts come into being while it is being fetched. Wanted lists none of them.

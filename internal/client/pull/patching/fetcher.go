@@ -127,10 +127,10 @@ func (f *Fetcher) newSets(b *batch, answer pullpatch.Answer, into *assemble.Patc
 			byAge[len(steps)-1-n] = append(byAge[len(steps)-1-n], pieces[n]...)
 		}
 	}
-	for age, pieces := range slices.Backward(byAge[:]) {
+	for _, pieces := range slices.Backward(byAge[:]) {
 		if slices.ContainsFunc(pieces, (*piece).isNeeded) {
 			s := f.newSet(pieces, answer.TakesLists)
-			s.bases, s.signers, s.isEarlier = b.bases, answer.Signers, age > 0
+			s.bases, s.signers, s.isBehind = b.bases, answer.Signers, len(byAge[1]) > 0
 			s.spool = f.Spools.add(filepath.Dir(b.files[0].DraftPath()))
 			sets = append(sets, s)
 		}

@@ -50,21 +50,21 @@ type section struct{ offset, length int64 }
 // the spool. If neither has room, the request that has brought it waits too.
 type set struct {
 	*Fetcher
-	bases     bases
-	id        [32]byte
-	files     []string
-	signers   []ed25519.PublicKey
-	isEarlier bool
-	parts     []*part
-	spool     *spool
-	ended     <-chan struct{} // closed once the pull has given up on patches, or has them all
-	earlier   []*set          // those whose pieces may have to be applied first
-	fetched   chan struct{}   // closed once all the pieces have come, or never will
+	bases    bases
+	id       [32]byte
+	files    []string
+	signers  []ed25519.PublicKey
+	isBehind bool
+	parts    []*part
+	spool    *spool
+	ended    <-chan struct{} // closed once the pull has given up on patches, or has them all
+	earlier  []*set          // those whose pieces may have to be applied first
+	fetched  chan struct{}   // closed once all the pieces have come, or never will
 }
 
-func (s *set) ID() [32]byte    { return s.id }
-func (s *set) EndServing()     { s.spool.isServed.Store(false) }
-func (s *set) IsEarlier() bool { return s.isEarlier }
+func (s *set) ID() [32]byte   { return s.id }
+func (s *set) EndServing()    { s.spool.isServed.Store(false) }
+func (s *set) IsBehind() bool { return s.isBehind }
 
 // Files lists the new files and the bases, all of which a peer's caller must be able to read.
 func (s *set) Files() []string { return s.files }

@@ -193,8 +193,8 @@ func (c freezableConn) Write(b []byte) (int, error) {
 
 type stepSet struct{ testSet }
 
-func (*stepSet) EndServing()     {}
-func (*stepSet) IsEarlier() bool { return false }
+func (*stepSet) EndServing()    {}
+func (*stepSet) IsBehind() bool { return false }
 
 func TestAFollowerCoversForAFrozenOneWithoutTheTracker(t *testing.T) {
 	h, frozen := newHub(t), new(sync.RWMutex)

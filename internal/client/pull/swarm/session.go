@@ -53,7 +53,7 @@ func newSession(n *Node, set parts.Set) *session {
 		plan: plan.New(set.Len(), rand.Uint64()), links: map[*plan.Source]*link{}, fetches: map[*plan.Fetch]context.CancelFunc{}}
 	s.ctx, s.stop = context.WithCancelCause(context.Background())
 	if patches, ok := set.(parts.Patches); ok {
-		s.plan.SmallParts, s.plan.IsBehind = true, patches.IsEarlier()
+		s.plan.SmallParts, s.plan.IsBehind = true, patches.IsBehind()
 	}
 	_, grows := set.(parts.Growing)
 	s.grows.Store(grows)
@@ -82,7 +82,7 @@ func (s *session) want(wanted []int) <-chan struct{} {
 		if s.grows.Load() {
 			s.plan.ExpectMore(now, true)
 		}
-		if orders, ok := s.node.fleet.Load().inheritance(); ok && !s.hasBegun && !s.plan.IsBehind {
+		if orders, ok := s.node.fleet.Load().inheritance(); ok && !s.hasBegun && (!s.plan.IsBehind || len(orders.Sources) == 0) {
 			s.plan.Inherit(orders)
 		}
 		s.filled, s.awaitingCopy, s.hasBegun = filled, nil, true
