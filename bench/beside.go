@@ -21,7 +21,7 @@ import (
 
 // besideCmd times one user's small pushes while other users keep the hub busy, and while they do not.
 type besideCmd struct {
-	Parts []string  `default:"checks,full,state" enum:"checks,full,state" help:"With 'checks', small pushes run beside the top-ups and checks of large ones, on the rough fleet. With 'full', a README of 10 kB is committed while staging is full. With 'state', steps are pushed beside a state that is larger than staging."`
+	Parts []string  `default:"checks,full" enum:"checks,full" help:"With 'checks', small pushes run beside the top-ups and checks of large ones, on the rough fleet. With 'full', a README of 10 kB is committed while staging is full."`
 	Data  dataFlags `embed:""`
 	Alone int       `default:"7" help:"Small pushes with nothing beside them."`
 
@@ -34,18 +34,13 @@ type besideCmd struct {
 	Readmes  int  `group:"Full" default:"15" help:"Commits to time meanwhile, 3 s apart. The wait depends on the moment, so the worst counts."`
 	Capacity size `group:"Full" default:"1280MiB" help:"All stagers' room together."`
 
-	State  stateFlags  `embed:""`
 	Rough  roughFlags  `embed:""`
 	Target targetFlags `embed:""`
 }
 
 func (c *besideCmd) Validate() error {
-	if c.Target.Yardstick || !c.Target.isNew() && c.Target.Attach == "" || min(c.Alone, c.Large, c.AtOnce, c.Users, c.Readmes, c.State.Writers) < 1 {
+	if c.Target.Yardstick || !c.Target.isNew() && c.Target.Attach == "" || min(c.Alone, c.Large, c.AtOnce, c.Users, c.Readmes) < 1 {
 		return errors.New("this needs a new cluster or --attach, and every count must be at least 1")
-	} else if slices.Contains(c.Parts, "state") && !c.Target.isNew() {
-		return errors.New("the part 'state' needs a new cluster")
-	} else if c.State.Provider && c.State.Fleet == rough {
-		return errors.New("a provider can be lost only from the calm fleet")
 	}
 	return nil
 }
@@ -58,29 +53,7 @@ func (c *besideCmd) Run(ctx context.Context, out *figures) (err error) {
 	if slices.Contains(c.Parts, "full") && err == nil {
 		err = c.whenFull(ctx, rng, s)
 	}
-	if slices.Contains(c.Parts, "state") && err == nil {
-		err = c.besideState(ctx, rng, s)
-	}
 	s.print()
-	if s.count("step_beside_s") > 0 {
-		out.set("step_worst_s", s.quantile("step_beside_s", 1))
-		out.set("read_from_hosts_mb", s.median("read_from_hosts_mb"))
-		out.set("state_beside_s", s.median("state_beside_s"))
-		out.set("state_over_hosts_x", s.median("state_beside_s")/s.median("hosts_s"))
-	}
-	if s.count("most_shards_beside") > 0 {
-		out.set("most_shards_beside", s.quantile("most_shards_beside", 1))
-	}
-	if s.count("state_alone_s") > 0 {
-		out.set("state_alone_s", s.median("state_alone_s"))
-		out.set("most_shards_alone", s.quantile("most_shards_alone", 1))
-	}
-	if s.count("step_alone_s") > 0 {
-		out.set("step_alone_s", s.median("step_alone_s"))
-		out.set("step_x", s.median("step_beside_s")/s.median("step_alone_s"))
-		out.set("step_alone_worst_x", s.quantile("step_alone_s", 1)/s.median("step_alone_s"))
-		out.set("step_worst_x", s.quantile("step_beside_s", 1)/s.median("step_alone_s"))
-	}
 	if s.count("readme_full_s") > 0 {
 		out.set("staging_share", s.median("staging_share"))
 		out.set("readme_alone_s", s.median("readme_alone_s"))
@@ -143,9 +116,9 @@ func (b *bystander) check(ctx context.Context) error {
 // besideChecks gives each large checkpoint its first push after hosts were lost, which is the one that needs top-ups.
 func (c *besideCmd) besideChecks(ctx context.Context, rng *rand.Rand, s *samples) error {
 	inUse := float64(c.Large) * float64(c.Data.Size)
-	var l *lab
+	var l *stockLab
 	return c.Rough.onFleet(ctx, rough, c.Target.sized(2*inUse, c.Rough.CacheShare*inUse), rng, func(hub *target) error {
-		l = newLab(hub, c.Data, c.Large, rng)
+		l = newStockLab(hub, c.Data, c.Large, rng)
 		_, err := l.pushFirst(ctx)
 		return err
 	}, func(hub *target) error {
@@ -175,7 +148,7 @@ func (c *besideCmd) besideChecks(ctx context.Context, rng *rand.Rand, s *samples
 }
 
 // pushBeside runs one small push after another, from when the group's pushes start until they have ended.
-func pushBeside(ctx context.Context, l *lab, group []checkpoint.Push, small *bystander, s *samples) error {
+func pushBeside(ctx context.Context, l *stockLab, group []checkpoint.Push, small *bystander, s *samples) error {
 	started := make(chan struct{})
 	return withBackground(func() error {
 		results, err := l.pushTogether(ctx, group, func() error { close(started); return nil })

@@ -18,7 +18,7 @@ func (r shipRun) causes(ctx context.Context) error {
 	repos := 2 * r.AtOnce
 	inUse := float64(repos) * float64(r.Data.Size)
 	return r.Target.sized(2*inUse, r.Rough.CacheShare*inUse).with(func(hub *target) error {
-		l := newLab(hub, r.Data, repos, r.rng)
+		l := newStockLab(hub, r.Data, repos, r.rng)
 		if _, err := l.pushFirst(ctx); err != nil {
 			return err
 		}

@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"runtime"
+	"slices"
 	"strconv"
 	"strings"
 	"syscall"
@@ -21,6 +22,11 @@ func (c cores) span() (from, to int) {
 	return from, max(c.to*runtime.NumCPU()/4, from+1)
 }
 
+func (c cores) count() int {
+	from, to := c.span()
+	return to - from
+}
+
 func (c cores) pin(pid int) error {
 	from, to := c.span()
 	return pin(pid, from, to)
@@ -29,10 +35,15 @@ func (c cores) pin(pid int) error {
 // run makes a command that has not started run on these cores.
 func (c cores) run(cmd *exec.Cmd) *exec.Cmd {
 	from, to := c.span()
-	pinned := exec.Command("taskset", append([]string{"-c", coreList(from, to), cmd.Path}, cmd.Args[1:]...)...)
-	cmd.Path, cmd.Args, cmd.Err = pinned.Path, pinned.Args, errors.Join(cmd.Err, pinned.Err)
+	runUnder(cmd, "taskset", "-c", coreList(from, to))
 	cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	return cmd
+}
+
+// runUnder makes a command that has not started the last argument of another program.
+func runUnder(cmd *exec.Cmd, program string, args ...string) {
+	outer := exec.Command(program, slices.Concat(args, []string{cmd.Path}, cmd.Args[1:])...)
+	cmd.Path, cmd.Args, cmd.Err = outer.Path, outer.Args, errors.Join(cmd.Err, outer.Err)
 }
 
 // allowedCores are the numbers of the cores that the benchmark was started on.

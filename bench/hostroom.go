@@ -37,7 +37,7 @@ const shortGrace = time.Second
 
 // makeRoom has the hub delete what no later push builds on: the backlog, and the history of each repository that one of
 // these pushes has wholly replaced. Other history stays, since dropping it would make the hub compact live bundles.
-func (l *lab) makeRoom(ctx context.Context, group []checkpoint.Push) (err error) {
+func (l *stockLab) makeRoom(ctx context.Context, group []checkpoint.Push) (err error) {
 	client, givenUp := l.hub.client(0, nil), len(l.fillers) > 0
 	for _, repo := range l.fillers {
 		err = errors.Join(err, client.DeleteRepo(ctx, repo))

@@ -4,222 +4,187 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
+	"math"
+	"os/exec"
 	"slices"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
-	"granary/bench/checkpoint"
 	"granary/internal/clock"
+	"granary/internal/node"
 	"granary/test/cluster"
 )
 
-// lab is a set of training runs. Each pushes its checkpoint to its own repository with the stock client.
-type lab struct {
-	hub         *target
-	users       []*researcher
-	checkpoints []*checkpoint.Checkpoint // the version pushed last
-	gap         time.Duration            // between the starts of a group's pushes
-	mount       bool                     // the client reads the files through FUSE
-	makesRoom   bool                     // old data is deleted between groups of pushes
-	fillers     []string                 // the repositories of the backlog
-	compression float64                  // stored bytes for each byte of a file
+// labCmd is `bench scale` with many runs, whose steps begin together. Such a step of all runs is a beat.
+type labCmd struct {
+	Scale scaleCmd `embed:""`
+
+	Runs      int           `group:"The lab" default:"21" help:"Training runs. Their sizes follow Zipf's law, and their ranks and followers share the machines."`
+	Users     int           `group:"The lab" default:"1" help:"Users, who own the runs in turn. The first also owns the state."`
+	Followers int           `group:"The lab" default:"1" help:"Followers of each rank's files."`
+	State     size          `group:"The lab" help:"Size of a training state."`
+	Savers    int           `group:"The lab" help:"Machines that save and resume it."`
+	Lead      time.Duration `group:"The lab" default:"2s" help:"How long before a beat they begin."`
+	Room      float64       `group:"The lab" placeholder:"X" help:"All stagers' room, over the stored size of the runs' first versions. Default: the preset's."`
 }
 
-// pushResult is what one push took.
-type pushResult struct {
-	checkpoint.Push
-	seconds      float64
-	changedFiles int64 // the size of the files that differ from the previous version
-	refusals     int   // times that hf gave up and was run again
-}
+// labSchedule has each case of the lab once or twice, between calm beats.
+const labSchedule = "3:alone,5:alone,6:late,8:state,9:resume,10:churn,12:state,12:crash,12:gateway,12:leader,13:resume,13:churn"
 
-// newLab returns a lab that has pushed nothing yet. Every file's header differs between its versions.
-func newLab(hub *target, data dataFlags, repos int, rng *rand.Rand) *lab {
-	l := &lab{hub: hub}
-	for i := range repos {
-		l.users = append(l.users, hub.researcher(fmt.Sprintf("%s-%d", hub.repo(), i)))
-		l.checkpoints = append(l.checkpoints, data.checkpoint(rng).Numbered())
+const (
+	stateRun = "state"
+	// storedShare is what the hub stores of generated bf16.
+	storedShare = 0.88
+)
+
+func (c *labCmd) Validate() error {
+	s := &c.Scale
+	saved, resumed := s.Faults.first(saving), s.Faults.first(resumes)
+	switch {
+	case min(c.Runs, c.Users) < 1 || min(c.Followers, c.Savers) < 0 || c.Room < 0 || c.Lead < 0:
+		return errors.New("this needs a run and a user, and no negative number")
+	case saved > 0 && (c.Savers == 0 || c.State < 1):
+		return errors.New("'state' needs --savers and --state")
+	case resumed > 0 && (saved == 0 || saved >= resumed):
+		return errors.New("'resume' needs a 'state' in an earlier step")
+	case s.Faults.first(gatewayDown) > 0 && s.Gateways < 2:
+		return errors.New("'gateway' needs two gateways")
 	}
-	return l
-}
-
-// pushFirst pushes the first version of each repository, and returns what that cost until staging had drained. Half of
-// them go at once, and eight at most, because staging holds three copies of each.
-func (l *lab) pushFirst(ctx context.Context) (pushCost, error) {
-	first := make([]checkpoint.Push, len(l.users))
-	for i := range first {
-		first[i].Repo = i
-	}
-	w, err := l.measure(ctx, slices.Collect(slices.Chunk(first, min((len(first)+1)/2, 8))), nil)
-	l.compression = float64(w.unique) / float64(w.changedFiles)
-	return w, err
-}
-
-// pushCost is what some pushes cost the cluster, counted until staging had drained.
-type pushCost struct {
-	usage
-	pushes       []pushResult
-	changedFiles int64   // summed over the pushes
-	unique       int64   // the growth of the hub's unique bytes
-	seconds      float64 // until then
-	drainSeconds float64 // after the last push
-}
-
-// A new byte is written six times: as three staged copies, and as 30 shards of a tenth each.
-const writesPerByte = 6
-
-// extraWritten is what stagers and hosts received beyond what the new bytes need.
-func (w pushCost) extraWritten() int64 { return w.stagerIn + w.hostIn - writesPerByte*w.unique }
-
-// hostBytes returns the bytes that the hosts sent, divided by the stored size of the changed files.
-func (l *lab) hostBytes(w pushCost) float64 {
-	return float64(w.hostOut) / (l.compression * float64(w.changedFiles))
-}
-
-// measureCost runs some pushes, and counts until staging has drained.
-func (t *target) measureCost(pushes func() error) (w pushCost, _ error) {
-	before, err := t.drain()
-	if err != nil {
-		return w, err
-	}
-	start := time.Now()
-	defer func() { w.seconds = time.Since(start).Seconds() }()
-	w.usage, err = t.measureUsage(func() (err error) {
-		if err := pushes(); err != nil {
-			return err
+	for step := range s.Faults {
+		if s.Faults.has(step, saving) && s.Faults.has(step, resumes) {
+			return fmt.Errorf("step %d has both 'state' and 'resume', which the same machines do", step)
 		}
-		w.drainSeconds, err = timed(func() error {
-			after, err := t.drain()
-			w.unique = after.UniqueBytes - before.UniqueBytes
-			return err
-		})
-		return err
-	})
-	return w, err
+	}
+	return nil
 }
 
-// measure runs the groups of pushes one after another. If ready is not nil, it is called just before each.
-func (l *lab) measure(ctx context.Context, groups [][]checkpoint.Push, ready func() error) (pushCost, error) {
-	var all []pushResult
-	w, err := l.hub.measureCost(func() error {
-		for _, group := range groups {
-			results, err := l.pushTogether(ctx, group, ready)
-			if err != nil {
-				return err
-			}
-			all = append(all, results...)
-			if !l.makesRoom {
-				continue
-			}
-			if err := l.makeRoom(ctx, group); err != nil {
-				return err
-			}
-		}
-		return nil
-	})
-	w.pushes = all
-	for _, p := range all {
-		w.changedFiles += p.changedFiles
+func (c *labCmd) Run(ctx context.Context, out *figures) error {
+	s := &c.Scale
+	s.lab, s.savers, s.runs = c, c.Savers, c.plan()
+	if c.Room > 0 {
+		s.With = append(s.With, fmt.Sprintf("stager:--staging-size=%.0f", c.Room*storedShare*float64(s.Size)/float64(s.Stagers)))
 	}
-	return w, err
+	r := &scaleRun{scaleCmd: s}
+	return r.play(ctx, out, labTables{r})
 }
 
-// pushTogether runs a group of pushes side by side. It writes all their folders first, so that generating the data
-// slows no push.
-func (l *lab) pushTogether(ctx context.Context, group []checkpoint.Push, ready func() error) (_ []pushResult, err error) {
-	results, folders := make([]pushResult, len(group)), make([]*folder, len(group))
-	defer func() {
-		for _, f := range folders {
-			if f != nil {
-				err = errors.Join(err, f.remove())
-			}
+// plan lists the runs from the largest down, and then the state. Each rank and follower goes to the machine that has the fewest bytes.
+func (c *labCmd) plan() (runs []*trainingRun) {
+	s, harmonic := &c.Scale, 0.0
+	for k := range c.Runs {
+		harmonic += 1 / float64(k+1)
+	}
+	user := func(k int) string {
+		if c.Users == 1 {
+			return node.Admin
 		}
-	}()
-	var writers errgroup.Group
-	for i, p := range group {
-		writers.Go(func() (err error) {
-			results[i], folders[i], err = l.prepare(p)
-			return err
-		})
+		return fmt.Sprint("user-", k%c.Users)
 	}
-	err = writers.Wait()
-	if err == nil && ready != nil {
-		err = ready()
+	loads := make([]int64, s.Ranks+s.Servers)
+	put := func(run *trainingRun, from, to int, bytes int64) {
+		least := from + slices.Index(loads[from:to], slices.Min(loads[from:to]))
+		loads[least] += bytes
+		run.places = append(run.places, least)
 	}
-	if err != nil {
-		return nil, err
+	for k := range c.Runs {
+		share := 1 / float64(k+1) / harmonic
+		run := &trainingRun{name: fmt.Sprint("run-", k+1), user: user(k), size: int64(share * float64(s.Size))}
+		// Parts of half a machine's load at most leave the machines about even.
+		run.parts = int(math.Ceil(share * float64(2*s.Ranks)))
+		run.files = run.parts * int(math.Ceil(share*float64(s.Files)/float64(run.parts)))
+		part := run.size / int64(run.parts)
+		for range run.parts {
+			put(run, 0, s.Ranks, part)
+		}
+		for i := 0; i < run.parts*c.Followers && s.Servers > 0; i++ {
+			put(run, s.Ranks, len(loads), c.followed(run))
+		}
+		runs = append(runs, run)
 	}
-	ctx, cancel := context.WithTimeout(ctx, cluster.Patience)
+	if c.Savers == 0 {
+		return runs
+	}
+	state := &trainingRun{name: stateRun, user: user(0), size: int64(c.State), files: 4 * c.Savers, parts: c.Savers}
+	for i := range c.Savers {
+		state.places = append(state.places, len(loads)+i)
+	}
+	return append(runs, state)
+}
+
+// followed is the bytes that one follower of a run has.
+func (c *labCmd) followed(run *trainingRun) int64 {
+	if c.Scale.Whole {
+		return run.size
+	}
+	return run.size / int64(run.parts)
+}
+
+// followedBytes is what all followers have together.
+func (c *labCmd) followedBytes() (bytes float64) {
+	for _, run := range c.Scale.runs {
+		bytes += float64(c.followed(run)) * float64(len(run.places)-run.parts)
+	}
+	return bytes
+}
+
+// smallest is the smallest run that ships steps.
+func (c *scaleCmd) smallest() *trainingRun { return c.runs[len(c.runs)-1-min(c.savers, 1)] }
+
+// pushes reports whether a run has a new version in an episode.
+func (c *scaleCmd) pushes(run *trainingRun, e episode) bool {
+	if run.name == stateRun {
+		return e.Kind == oneStep && c.Faults.has(e.Version, saving)
+	}
+	return e.Kind == pushFirst || e.Kind == oneStep && (run == c.smallest() || !c.Faults.has(e.Version, alone))
+}
+
+// hasState reports whether the state is saved or resumed in an episode.
+func (c *scaleCmd) hasState(e episode) bool {
+	return e.Kind == oneStep && (c.Faults.has(e.Version, saving) || c.Faults.has(e.Version, resumes))
+}
+
+// peak is how long after its start a step is struck by faults, or joined by a late run.
+func (c *scaleCmd) peak(begin cue) time.Duration {
+	if c.lab == nil {
+		return strikeAfter
+	}
+	return max(strikeAfter, seconds(begin.Seconds/2))
+}
+
+// startOf says when a run begins its work of an episode.
+func (c *scaleCmd) startOf(run *trainingRun, e episode, begin cue) time.Time {
+	switch {
+	case run.name == stateRun && c.hasState(e):
+		return begin.Start.Add(-c.lab.Lead)
+	case run == c.smallest() && e.Kind == oneStep && c.Faults.has(e.Version, late):
+		return begin.Start.Add(c.peak(begin))
+	}
+	return begin.Start
+}
+
+// labCores keeps the clients off the hub's cores on one machine, so that work queues in the hub and not in the kernel.
+var labCores = map[string]cores{"rank": serverCores, "server": serverCores, "saver": trainerCores, "hosts": trainerCores,
+	"control": trainerCores, "stager": hubCores, "gateway": hubCores}
+
+func (c *scaleCmd) pins() bool { return c.shared && c.lab != nil }
+
+func (p *place) confine(cmd *exec.Cmd) {
+	if p.pins() {
+		labCores[p.Role].run(cmd)
+	}
+}
+
+// settle waits for what the five minutes between real beats would bring: killed nodes are back, and staged bundles are on the hosts.
+func (r *scaleRun) settle(ctx context.Context) {
+	e := r.open
+	placing, cancel := context.WithTimeout(ctx, r.Patience/4)
 	defer cancel()
-	var pushers errgroup.Group
-	for i := range results {
-		pushers.Go(func() error {
-			clock.Sleep(ctx, time.Duration(i)*l.gap)
-			return l.upload(ctx, &results[i], folders[i])
-		})
+	if _, err := r.hub.cluster.AwaitWithin(placing, func(s cluster.Status) bool { return s.Bundles.Staged == 0 }); err != nil {
+		r.remarks += fmt.Sprintf("Bundles were still staged long after %s. ", e)
+	} else {
+		e.quiet = time.Now()
 	}
-	return results, pushers.Wait()
-}
-
-// prepare makes the version that p pushes, and the folder that holds it.
-func (l *lab) prepare(p checkpoint.Push) (_ pushResult, f *folder, err error) {
-	result, show := pushResult{Push: p, changedFiles: l.advance(p)}, l.hub.folder
-	if l.mount {
-		show = l.hub.mountedFolder
+	if slices.ContainsFunc(r.Faults[e.Version], func(kind string) bool { return kind == crashed || kind == gatewayDown || kind == leaderKilled }) {
+		const starting = 10 * time.Second
+		clock.Sleep(ctx, time.Until(e.Start.Add(r.peak(cue{Seconds: r.lastStepSeconds()})+revivalDelay+starting)))
 	}
-	if p.EmptyCache {
-		err = l.users[p.Repo].forget()
-	}
-	if err == nil {
-		f, err = show(l.checkpoints[p.Repo])
-	}
-	return result, f, err
-}
-
-// advance makes the version that p pushes, and returns the size of the files that the hub lacks.
-func (l *lab) advance(p checkpoint.Push) (changed int64) {
-	old := l.checkpoints[p.Repo]
-	if p.Change == "" {
-		return old.Size()
-	}
-	l.checkpoints[p.Repo] = old.Next(p.Change)
-	for i, f := range l.checkpoints[p.Repo].Files {
-		if f != old.Files[i] {
-			changed += f.Size()
-		}
-	}
-	return changed
-}
-
-// upload times one push. If hf gives up, it is run again, and the time keeps counting.
-func (l *lab) upload(ctx context.Context, r *pushResult, f *folder) (err error) {
-	const tries = 3
-	r.seconds, err = timed(func() (failed error) {
-		for ; r.refusals < tries && ctx.Err() == nil; r.refusals++ {
-			if _, failed = l.users[r.Repo].upload(ctx, r.Repo, f); failed == nil {
-				return nil
-			}
-			fmt.Println(failed)
-		}
-		return errors.Join(failed, ctx.Err())
-	})
-	return err
-}
-
-// check downloads every repository from cold caches, and compares each file with the generator's SHA-256.
-func (l *lab) check(ctx context.Context) error {
-	if err := l.hub.dropCaches(); err != nil {
-		return err
-	}
-	g, ctx := errgroup.WithContext(ctx)
-	g.SetLimit(8)
-	for i, user := range l.users {
-		g.Go(func() error {
-			_, err := download(ctx, l.hub.client(i, nil), user.repo, digests(l.checkpoints[i]), false)
-			return err
-		})
-	}
-	return g.Wait()
 }

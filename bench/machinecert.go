@@ -34,7 +34,8 @@ func (c *deployCmd) issueCertificate() error {
 	from, until := time.Now().Add(-time.Hour), time.Now().AddDate(0, 1, 0)
 	ca := &x509.Certificate{SerialNumber: big.NewInt(1), Subject: pkix.Name{CommonName: "authority"}, NotBefore: from, NotAfter: until,
 		IsCA: true, BasicConstraintsValid: true, KeyUsage: x509.KeyUsageCertSign, SubjectKeyId: []byte{1}}
-	hub := &x509.Certificate{SerialNumber: big.NewInt(int64(2 + c.Index)), Subject: pkix.Name{CommonName: "hub"}, NotBefore: from, NotAfter: until}
+	hub := &x509.Certificate{SerialNumber: big.NewInt(int64(2 + c.Index)), Subject: pkix.Name{CommonName: "hub"}, NotBefore: from, NotAfter: until,
+		IPAddresses: []net.IP{net.IPv4(127, 0, 0, 1)}} // for a load balancer on a client's machine
 	for _, machine := range c.Machines {
 		if ip := net.ParseIP(machine); ip != nil {
 			hub.IPAddresses = append(hub.IPAddresses, ip)

@@ -50,11 +50,12 @@ type deployCmd struct {
 	// baseline is set for the binary of 4fd7c0e. Its stagers and gateways take the cluster's key.
 	baseline bool
 
-	// These are for `bench scale`.
+	// These are for `bench scale` and `bench lab`.
 	spareStagers int               // the last ones, which clients do not wait for
 	env          []string          // further variables for the nodes
 	logs         string            // a folder for the logs, other than Dir
 	started      func(*os.Process) // is told of each node's process
+	confine      func(*exec.Cmd)   // may choose its cores
 }
 
 // roleFlags come before those of --with. No other machine can start the control nodes again with a shorter delay, so
@@ -195,6 +196,9 @@ func (c *deployCmd) runNode(ctx context.Context, n plannedNode, key node.Key) er
 		}
 		running, cancel := context.WithTimeout(ctx, life)
 		cmd := exec.CommandContext(running, c.Binary, args...)
+		if c.confine != nil {
+			c.confine(cmd)
+		}
 		cmd.Stdout, cmd.Stderr, cmd.SysProcAttr = log, log, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL, Setpgid: true}
 		cmd.Env = append(slices.DeleteFunc(os.Environ(), func(v string) bool { return strings.HasPrefix(v, "HF_") }), c.env...)
 		err := cmd.Start()

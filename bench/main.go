@@ -22,6 +22,7 @@ import (
 var cli struct {
 	Step     stepCmd     `cmd:"" default:"withargs" help:"The main job: ship trained steps from a trainer to servers, in turn with the rival."`
 	Scale    scaleCmd    `cmd:"" help:"Ship steps of many bundles, on one machine or on many, and show where the time goes."`
+	Lab      labCmd      `cmd:"" help:"Ship the steps of many runs on one beat, beside states, resumes, new servers and faults."`
 	Loop     loopCmd     `cmd:"" help:"Ship steps from a trainer's tensors into live models: by the Python package, by files, and by a plain sparse delta."`
 	Ship     shipCmd     `cmd:"" help:"Push checkpoints with the stock client, on a calm fleet and on a rough one."`
 	Stages   stagesCmd   `cmd:"" help:"Push with the stock client in turn with the yardstick, calm or rough, and report time, processor time and bytes moved."`

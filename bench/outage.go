@@ -42,7 +42,7 @@ func (c *outageCmd) Run(ctx context.Context, out *figures) error {
 	rng, s := c.Data.random(out), &samples{}
 	inUse := float64(c.AtOnce) * float64(c.Data.Size)
 	err := c.Target.sized(2*inUse, inUse/3).with(func(hub *target) error {
-		l := newLab(hub, c.Data, c.AtOnce, rng)
+		l := newStockLab(hub, c.Data, c.AtOnce, rng)
 		_, err := l.pushFirst(ctx)
 		if err == nil {
 			_, err = hub.deploy(ctx, 0)
@@ -73,7 +73,7 @@ func (c *outageCmd) Run(ctx context.Context, out *figures) error {
 
 // measure runs three groups of pushes, and records the longest push of each: before the event, as the nodes fail, and
 // as they come back.
-func (c *outageCmd) measure(ctx context.Context, l *lab, rng *rand.Rand, event string, s *samples) error {
+func (c *outageCmd) measure(ctx context.Context, l *stockLab, rng *rand.Rand, event string, s *samples) error {
 	hub := l.hub
 	if _, err := hub.drain(); err != nil {
 		return err
@@ -112,7 +112,7 @@ func (c *outageCmd) measure(ctx context.Context, l *lab, rng *rand.Rand, event s
 }
 
 // pushAround pushes to every repository, and runs event as the last push starts. Every fourth push is all new.
-func (c *outageCmd) pushAround(ctx context.Context, l *lab, event func() error) (longest float64, refusals int, _ error) {
+func (c *outageCmd) pushAround(ctx context.Context, l *stockLab, event func() error) (longest float64, refusals int, _ error) {
 	group := make([]checkpoint.Push, c.AtOnce)
 	for i := range group {
 		group[i] = (checkpoint.Push{Repo: i, Change: checkpoint.Tensors, EmptyCache: i%2 == 0})

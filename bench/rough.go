@@ -75,7 +75,7 @@ func (t *target) liveHosts(rng *rand.Rand) []string {
 
 // fillStaging pushes new bytes, faster than the hosts take them, until that share of staging is in use.
 // It returns the share reached. Meanwhile the stagers have no caps, or they would send the bytes as fast as they came.
-func (l *lab) fillStaging(ctx context.Context, rng *rand.Rand, share float64) (_ float64, err error) {
+func (l *stockLab) fillStaging(ctx context.Context, rng *rand.Rand, share float64) (_ float64, err error) {
 	t := l.hub
 	if t.caps != nil {
 		defer func() { err = errors.Join(err, t.capStagers()) }()

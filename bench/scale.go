@@ -15,6 +15,7 @@ import (
 
 	"granary/bench/checkpoint"
 	"granary/bench/roofline"
+	"granary/internal/node"
 )
 
 // scaleCmd ships a training run's steps through a hub, and shows where the time goes. Each rank, server and node has a
@@ -24,12 +25,12 @@ type scaleCmd struct {
 	Preset string            `default:"small" enum:"small,large,full" help:"Sets other flags, unless they are given. small is for 4 cores and 10 GB, large for 32 cores and 128 GB, and full for 101 machines."`
 	Binary string            `default:"bin/granary" type:"existingfile" help:"The granary binary that runs the nodes and the clients."`
 	Seed   uint64            `default:"${seed}" help:"Decides the data and the slow hosts. Machine 0's counts."`
-	Size   size              `help:"Size of a checkpoint."`
-	Files  int               `help:"Files in a checkpoint."`
+	Size   size              `help:"Size of a checkpoint, or in lab of all the runs' together."`
+	Files  int               `help:"Files in that."`
 	Change checkpoint.Change `default:"step" enum:"small-step,step,trained,tuned,dense,tensors,everything" help:"What each step changes: ${enum}."`
 	Steps  int               `help:"Steps after the first version."`
 	Rest   time.Duration     `help:"The least time between steps. Ranks generate the next version meanwhile, and servers hash theirs."`
-	Faults schedule          `placeholder:"STEP[-STEP]:KIND,..." help:"What befalls steps. A stager is slow (stopped two thirds of the time), busy (beside busy loops), paused or dead, or the spare ones are added. The leader is killed. A server has missed them."`
+	Faults schedule          `placeholder:"STEP[-STEP]:KIND,..." help:"What befalls steps. A stager is slow (stopped two thirds of the time), busy (beside busy loops), paused or dead, or the spare ones are added. The leader, a gateway or a stager (crash) is killed for 30 s. A server has missed them, or some are replaced (churn). In lab, the smallest run steps alone or late, a state is saved, or there is a resume of it."`
 	Early  bool              `negatable:"" default:"true" help:"Ranks let servers patch during the push. Turn it off for a binary that lacks push --early."`
 	Rough  bool              `negatable:"" help:"Some hosts are slow, and others restart."`
 
@@ -56,13 +57,16 @@ type scaleCmd struct {
 	Link        size            `group:"One machine" default:"140MB" help:"Bytes a second on each server's link."`
 	StagerCores int             `group:"One machine" help:"The most cores that a stager uses at once."`
 
-	Machines []string `group:"Many machines" placeholder:"NAME" help:"Every machine's name or address, in the same order on all: ranks, servers, control nodes, stagers, spare stagers and gateways. The rest share the hosts."`
+	Machines []string `group:"Many machines" placeholder:"NAME" help:"Every machine's name or address, in the same order on all: ranks, servers, in lab the savers, control nodes, stagers, spare stagers and gateways. The rest share the hosts."`
 	Index    int      `group:"Many machines" help:"This machine's place in that list, from 0."`
 	Site     string   `group:"Many machines" default:"hub" help:"This machine's site."`
 	Secret   string   `group:"Many machines" env:"BENCH_SECRET" help:"Any text, the same on all machines. The cluster's key derives from it."`
 	Port     int      `group:"Many machines" default:"7000" help:"The first port. The run takes three for each node and two for each client, on every interface."`
 
 	shared bool // all places are on this machine
+	runs   []*trainingRun
+	savers int     // places that save and resume a state
+	lab    *labCmd // if that is the command
 }
 
 // presetNodeFlags come before those of --with.
@@ -90,7 +94,7 @@ func (c *scaleCmd) Validate() error {
 
 // deployment is the part of the hub that the place with that index runs or calls.
 func (c *scaleCmd) deployment(index int) *deployCmd {
-	d := &deployCmd{Machines: c.Machines, Index: index, Secret: c.Secret, Binary: c.Binary, Port: c.Port, Clients: c.Ranks + c.Servers,
+	d := &deployCmd{Machines: c.Machines, Index: index, Secret: c.Secret, Binary: c.Binary, Port: c.Port, Clients: c.clientPlaces(),
 		Controls: c.Controls, Stagers: c.Stagers + c.Spare, Gateways: c.Gateways, Hosts: c.Hosts, spareStagers: c.Spare}
 	if c.shared {
 		for _, role := range hubRoles {
@@ -104,6 +108,8 @@ func (c *scaleCmd) deployment(index int) *deployCmd {
 	return d
 }
 
+func (c *scaleCmd) clientPlaces() int { return c.Ranks + c.Servers + c.savers }
+
 // seat is a place's role, and its number among the places of that role.
 type seat struct {
 	Role   string
@@ -113,8 +119,8 @@ type seat struct {
 func (s seat) String() string { return fmt.Sprint(s.Role, "-", s.Number) }
 
 func (c *scaleCmd) seatOf(index int) seat {
-	roles := []string{"rank", "server", "control", "stager", "gateway"}
-	for i, count := range []int{c.Ranks, c.Servers, c.Controls, c.Stagers + c.Spare, c.Gateways} {
+	roles := []string{"rank", "server", "saver", "control", "stager", "gateway"}
+	for i, count := range []int{c.Ranks, c.Servers, c.savers, c.Controls, c.Stagers + c.Spare, c.Gateways} {
 		if index < count {
 			return seat{roles[i], index}
 		}
@@ -151,7 +157,22 @@ func (c *scaleCmd) episodes() []episode {
 	return append(all, episode{theEnd, c.Steps})
 }
 
-func (c *scaleCmd) Run(ctx context.Context, out *figures) (err error) {
+func (c *scaleCmd) Run(ctx context.Context, out *figures) error {
+	if slices.ContainsFunc(labKinds, func(kind string) bool { return c.Faults.first(kind) > 0 }) {
+		return fmt.Errorf("%q are only for bench lab", labKinds)
+	}
+	run := &trainingRun{name: "run", user: node.Admin, size: int64(c.Size), files: c.Files, parts: c.Ranks}
+	for i := range c.Ranks + c.Servers {
+		run.places = append(run.places, i)
+	}
+	c.runs = []*trainingRun{run}
+	r := &scaleRun{scaleCmd: c}
+	return r.play(ctx, out, r)
+}
+
+// play runs this machine's places, and on machine 0 directs them.
+func (r *scaleRun) play(ctx context.Context, out *figures, tables report) (err error) {
+	c := r.scaleCmd
 	indexes := []int{c.Index}
 	c.shared = len(c.Machines) == 0
 	if c.shared {
@@ -160,7 +181,7 @@ func (c *scaleCmd) Run(ctx context.Context, out *figures) (err error) {
 			return err
 		}
 		c.Secret, indexes = rand.Text(), nil
-		for i := range c.Ranks + c.Servers + c.Controls + c.Stagers + c.Spare + c.Gateways + 1 {
+		for i := range c.clientPlaces() + c.Controls + c.Stagers + c.Spare + c.Gateways + 1 {
 			c.Machines, indexes = append(c.Machines, "127.0.0.1"), append(indexes, i)
 		}
 	}
@@ -189,7 +210,7 @@ func (c *scaleCmd) Run(ctx context.Context, out *figures) (err error) {
 		g.Go(func() error { return c.newPlace(index).run(ctx, floors) })
 	}
 	if c.Index == 0 {
-		err = (&scaleRun{scaleCmd: c}).direct(ctx, out)
+		err = r.direct(ctx, out, tables)
 	}
 	if err != nil {
 		stop()
@@ -202,7 +223,7 @@ func (c *scaleCmd) saveLogs() (err error) {
 	if c.Out == "" {
 		return nil
 	}
-	const keptLog = 512 << 10
+	keptLog := min(512<<10, 20<<20/len(c.Machines))
 	logs, _ := filepath.Glob(filepath.Join(c.Dir, "*.log")) // the pattern is well formed
 	for _, path := range logs {
 		text, readErr := os.ReadFile(path)

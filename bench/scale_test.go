@@ -40,12 +40,13 @@ func TestAServerThatMissedStepsCatchesUpAfterTheNext(t *testing.T) {
 }
 
 func TestAServerMustHaveJustItsShareOfTheTrainersFiles(t *testing.T) {
-	r := scaleRun{scaleCmd: &scaleCmd{Ranks: 2, Files: 4}, trainers: map[string]string{"a": "1", "b": "2", "c": "3", "d": "4"}}
-	if err := r.checkServer(seat{"server", 3}, map[string]string{"b": "2", "d": "4"}); err != nil {
+	trainers := map[string]string{"a": "1", "b": "2", "c": "3", "d": "4"}
+	r := scaleRun{scaleCmd: &scaleCmd{runs: []*trainingRun{{name: "run", files: 4, parts: 2}}}, trainers: map[string]map[string]string{"run": trainers}}
+	if err := r.checkCopy(seat{"server", 3}, copyOf{Run: "run", Part: 1, Sums: map[string]string{"b": "2", "d": "4"}}); err != nil {
 		t.Error(err)
 	}
-	for _, wrong := range []map[string]string{nil, {"b": "2"}, {"b": "2", "d": "0"}, {"a": "1", "c": "3"}, r.trainers} {
-		if r.checkServer(seat{"server", 3}, wrong) == nil {
+	for _, wrong := range []map[string]string{nil, {"b": "2"}, {"b": "2", "d": "0"}, {"a": "1", "c": "3"}, trainers} {
+		if r.checkCopy(seat{"server", 3}, copyOf{Run: "run", Part: 1, Sums: wrong}) == nil {
 			t.Errorf("%v was accepted", wrong)
 		}
 	}

@@ -24,9 +24,19 @@ const (
 	added        = "added"
 	leaderKilled = "leader"
 	missed       = "missed"
+	crashed      = "crash"
+	gatewayDown  = "gateway"
+	churn        = "churn"
+
+	alone   = "alone"
+	late    = "late"
+	saving  = "state"
+	resumes = "resume"
 )
 
-var faultKinds = []string{throttled, busy, paused, dead, added, leaderKilled, missed}
+var labKinds = []string{alone, late, saving, resumes}
+
+var faultKinds = slices.Concat([]string{crashed, gatewayDown, churn}, labKinds, []string{throttled, busy, paused, dead, added, leaderKilled, missed})
 
 // schedule holds the kinds of fault by step.
 type schedule map[int][]string
@@ -83,8 +93,8 @@ const (
 	slowSlice = 10 * time.Millisecond
 )
 
-// suffer puts this place through its faults of a step that has just begun, until ctx ends.
-func (p *place) suffer(ctx context.Context, step int, leads bool) {
+// suffer puts this place through its faults of a step that has just begun, until ctx ends. Those that strike do so after that time.
+func (p *place) suffer(ctx context.Context, step int, leads bool, after time.Duration) {
 	var all sync.WaitGroup
 	defer all.Wait()
 	on := func(kind string, victim bool, fault func()) {
@@ -93,12 +103,14 @@ func (p *place) suffer(ctx context.Context, step int, leads bool) {
 		}
 	}
 	strike := func(signal syscall.Signal) {
-		time.Sleep(strikeAfter)
+		time.Sleep(after)
 		p.probe.signal(signal)
 	}
 	on(leaderKilled, leads, func() { strike(syscall.SIGKILL) })
+	on(crashed, p.seat == seat{"stager", 0}, func() { strike(syscall.SIGKILL) })
+	on(gatewayDown, p.seat == seat{"gateway", p.Gateways - 1}, func() { strike(syscall.SIGKILL) })
 	on(dead, p.seat == seat{"stager", 2}, func() {
-		time.Sleep(strikeAfter)
+		time.Sleep(after)
 		p.stopNodes()
 	})
 	troubled := p.seat == seat{"stager", 1}

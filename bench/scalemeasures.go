@@ -67,6 +67,8 @@ func (r *scaleRun) limitFor(patch float64) (l limit) {
 	}
 	if link := r.machines[r.of("stager")[0]].Link; link > 0 {
 		l.push = append(l.push, need{"a rank's link", patch / ranks / link})
+	} else if r.pins() {
+		l.push = append(l.push, need{"the hub's cores", hub / float64(hubCores.count())}, need{"the ranks' cores", trainer / r.cores("rank")})
 	} else {
 		l.push = append(l.push, need{"the cores that ranks and stagers share", (trainer + hub) / r.cores("rank")})
 	}
@@ -74,6 +76,9 @@ func (r *scaleRun) limitFor(patch float64) (l limit) {
 		share, together, slowest := 1/ranks, 1.0, math.Inf(1)
 		if r.Whole {
 			share = 1
+		}
+		if r.lab != nil {
+			share = r.lab.followedBytes() / float64(r.Size) / float64(r.Servers)
 		}
 		if r.shared {
 			together = float64(r.Servers)
@@ -200,8 +205,8 @@ func (r *scaleRun) spent(e *record, roles ...string) counters {
 }
 
 func (e *record) patch() (bytes float64) {
-	for _, w := range e.Work {
-		if w != nil {
+	for _, w := range e.Works {
+		if w.Run != stateRun {
 			bytes += w.Bytes.Sent
 		}
 	}

@@ -34,7 +34,7 @@ type word struct {
 	Meeting string
 	Failure string   `json:",omitempty"`
 	Machine *machine `json:",omitempty"`
-	Work    *work    `json:",omitempty"`
+	Works   []*work  `json:",omitempty"`
 	Account *account `json:",omitempty"`
 }
 
@@ -42,9 +42,9 @@ type word struct {
 type cue struct {
 	Seed    uint64
 	Start   time.Time
-	Probers []int   // the places that measure their links, in turn
-	Commit  string  // the last one
-	Seconds float64 // that the last step took
+	Probers []int             // the places that measure their links, in turn
+	Commits map[string]string // the last one of each run
+	Seconds float64           // that the last calm step took
 }
 
 // chair holds the meetings.

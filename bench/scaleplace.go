@@ -12,6 +12,7 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"syscall"
 	"time"
 
 	"granary/internal/clock"
@@ -31,7 +32,8 @@ type place struct {
 	stopNodes func()
 	fail      func(error)
 
-	client // for a rank or a server
+	port    int // for the peers of the first client. The next is for profiles.
+	clients []*client
 
 	// open is the account of the episode that is under way or last was. recording ends once it has its profile.
 	open      *account
@@ -56,15 +58,16 @@ type account struct {
 	Leads   bool
 	Samples []sample
 	Stacks  []stacks
-	Bundles []float64         `json:",omitempty"` // the seconds of a gateway's requests that brought a patch
-	Profile []byte            `json:",omitempty"`
-	Sums    map[string]string `json:",omitempty"` // of a server's files, afterwards
+	Bundles []float64 `json:",omitempty"` // the seconds of a gateway's requests that brought a patch
+	Profile []byte    `json:",omitempty"`
+	Copies  []copyOf  `json:",omitempty"` // what was pulled, afterwards
 }
 
 func (c *scaleCmd) newPlace(index int) *place {
 	p := &place{scaleCmd: c, seat: c.seatOf(index), index: index, hub: c.deployment(index), stopNodes: func() {}}
 	p.probe = newProbe(c.shared, p.Role == "stager")
 	p.hub.Dir, p.hub.started = filepath.Join(c.Dir, p.String()), p.probe.watch
+	p.hub.confine = p.confine
 	if p.Role == "stager" {
 		p.hub.Dir = filepath.Join(c.RAM, p.String())
 	}
@@ -85,10 +88,14 @@ func (c *scaleCmd) newPlace(index int) *place {
 }
 
 func (p *place) cores() int {
-	if p.shared && p.Role == "stager" && p.StagerCores > 0 {
-		return p.StagerCores
+	cores := runtime.NumCPU()
+	if p.pins() {
+		cores = labCores[p.Role].count()
 	}
-	return runtime.NumCPU()
+	if p.shared && p.Role == "stager" && p.StagerCores > 0 {
+		return min(cores, p.StagerCores)
+	}
+	return cores
 }
 
 func (p *place) meet(ctx context.Context, meeting string, w word) (cue, error) {
@@ -108,7 +115,9 @@ func (p *place) run(ctx context.Context, floors map[string]float64) error {
 	}
 	p.fail(nil)
 	p.nodes.Wait()
-	p.stopFollowing()
+	for _, c := range p.clients {
+		c.stopFollowing()
+	}
 	return err
 }
 
@@ -130,7 +139,7 @@ func (p *place) takePart(ctx context.Context, floors map[string]float64) error {
 	return err
 }
 
-func (p *place) isClient() bool { return p.index < p.Ranks+p.Servers }
+func (p *place) isClient() bool { return p.index < p.clientPlaces() }
 func (p *place) isSpare() bool  { return p.Role == "stager" && p.Number >= p.Stagers }
 
 func (p *place) site() string {
@@ -185,20 +194,23 @@ func (p *place) goThrough(ctx context.Context, e episode) error {
 		return err
 	}
 	p.counted, p.open = now, &account{Leads: now.Metrics["granary_raft_leading"] == 1}
-	done, err := p.perform(ctx, e, begin)
-	if err == nil && done != nil && p.Role == "server" {
-		p.open.Sums, err = hashFiles(ctx, p.copyDir())
+	ended, err := p.perform(ctx, e, begin)
+	for _, c := range p.clients {
+		if err == nil {
+			err = c.noteCopy(ctx, ended.Commits[c.run.name])
+		}
 	}
 	return err
 }
 
 // prepare does what is not timed.
 func (p *place) prepare(ctx context.Context, e episode) error {
+	if err := p.eachClient(func(c *client) error { return c.prepare(ctx, e) }); err != nil {
+		return err
+	}
 	switch {
-	case p.Role == "rank" && (e.Kind == pushFirst || e.Kind == oneStep):
-		return p.generate(ctx, e.Version)
 	case p.sleeps(p.seat, e):
-		p.pauseFollowing()
+		p.probe.signal(syscall.SIGSTOP)
 	case p.isSpare() && e == episode{oneStep, p.Faults.first(added)}:
 		p.startNodes(ctx)
 		return clock.Retry(ctx, 300, clock.Steady(200*time.Millisecond), func() error { _, err := get(ctx, p.ops+"/readyz"); return err })
@@ -234,7 +246,7 @@ func (p *place) bundleTimes() (times []float64) {
 }
 
 // perform does this place's work of an episode, if it has any. It takes samples until every place has done its own.
-func (p *place) perform(ctx context.Context, e episode, begin cue) (done *work, err error) {
+func (p *place) perform(ctx context.Context, e episode, begin cue) (ended cue, err error) {
 	during, end := context.WithCancel(ctx)
 	var beside sync.WaitGroup
 	defer beside.Wait()
@@ -243,30 +255,32 @@ func (p *place) perform(ctx context.Context, e episode, begin cue) (done *work, 
 	if p.ops != "" && e.Kind == oneStep {
 		beside.Go(func() { p.open.Stacks = sampleStacks(during, p.ops, begin.Start) })
 	}
-	clock.Sleep(ctx, time.Until(begin.Start))
-	profiled := e == episode{oneStep, p.ProfileStep} && (p.Number == 0 && p.Role != "control" && p.ops != "" || p.open.Leads)
+	if p.Role != "saver" { // They begin earlier.
+		clock.Sleep(ctx, time.Until(begin.Start))
+	}
+	profiled := e == episode{oneStep, p.ProfileStep} && (p.Number == 0 && p.Role != "control" && p.Role != "saver" && p.ops != "" || p.open.Leads)
 	if profiled && p.Role != "rank" {
 		url := fmt.Sprintf("%s/debug/pprof/profile?seconds=%.0f", p.ops, math.Ceil(max(begin.Seconds, 1)))
 		p.recording.Go(func() { p.open.Profile, _ = get(ctx, url) }) // an earlier release's server has none
 	}
 	if e.Kind == oneStep {
-		beside.Go(func() { p.suffer(during, e.Version, p.open.Leads) })
+		beside.Go(func() { p.suffer(during, e.Version, p.open.Leads, p.peak(begin)) })
 	}
-	switch {
-	case p.Role == "rank" && (e.Kind == pushFirst || e.Kind == oneStep):
-		done, err = p.push(ctx, e.Version, profiled)
-		if profiled {
-			p.open.Profile, _ = os.ReadFile(p.profileFile()) // likewise
+	var mu sync.Mutex
+	var works []*work
+	if err := p.eachClient(func(c *client) error {
+		done, err := c.perform(ctx, e, begin, profiled && c == p.clients[0])
+		mu.Lock()
+		defer mu.Unlock()
+		if done != nil {
+			done.Run, done.Place, works = c.run.name, p.index, append(works, done)
 		}
-	case p.Role == "server" && e.Kind == pullFirst:
-		done, err = p.follow(ctx)
-	case p.Role == "server" && e.Kind == oneStep && !p.sleeps(p.seat, e):
-		done, err = p.awaitSwitch()
-	case p.lags(p.seat) && e.Kind == catchUp:
-		done, err = p.resumeFollowing(begin.Commit)
+		return err
+	}); err != nil {
+		return ended, err
 	}
-	if err == nil {
-		_, err = p.meet(ctx, meetDone, word{Work: done})
+	if profiled && p.Role == "rank" {
+		p.open.Profile, _ = os.ReadFile(p.profileFile()) // an earlier release writes none
 	}
-	return done, err
+	return p.meet(ctx, meetDone, word{Works: works})
 }

@@ -147,7 +147,8 @@ func sentBySocket(pid int) map[string]float64 {
 }
 
 func (p *probe) sampleUntil(ctx context.Context) (all []sample) {
-	for ; ctx.Err() == nil; clock.Sleep(ctx, 100*time.Millisecond) {
+	// A long episode is sampled less often, so that its record stays small.
+	for began := time.Now(); ctx.Err() == nil; clock.Sleep(ctx, max(100*time.Millisecond, time.Since(began)/150)) {
 		all = append(all, p.sample())
 	}
 	return append(all, p.sample())

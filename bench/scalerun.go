@@ -33,26 +33,37 @@ type scaleRun struct {
 
 	open     *record   // the episode whose account is still to come
 	records  []*record // those before it
-	trainers map[string]string
-	commit   string
-	checked  int // files on servers
+	tables   report
+	hub      *target                      // once the first versions are in
+	trainers map[string]map[string]string // by run, the SHA-256 of each file
+	commits  map[string]string            // by run
+	checked  int                          // files on servers
 	limit    limit
 	remarks  string
 }
 
-// record is one episode. Its slices are in the places' order.
+// report prints a command's tables.
+type report interface {
+	printLayout()
+	printRow(*record)
+	printSummary(*figures)
+}
+
+// record is one episode. Work and Accounts are in the places' order.
 type record struct {
 	episode
 	Start    time.Time
-	Work     []*work // nil for those that had none
+	Works    []*work
+	Work     []*work // the last of those to end, or nil
 	Accounts []*account
 
 	ended time.Time
+	quiet time.Time // when lab found nothing staged any more
 }
 
 // direct prints the tables of what has been measured even if the run breaks.
-func (r *scaleRun) direct(ctx context.Context, out *figures) (err error) {
-	r.text = os.Stdout
+func (r *scaleRun) direct(ctx context.Context, out *figures, tables report) (err error) {
+	r.text, r.tables, r.trainers, r.commits = os.Stdout, tables, map[string]map[string]string{}, map[string]string{}
 	if r.Out != "" {
 		file, err := os.Create(filepath.Join(r.Out, "table.md"))
 		if err != nil {
@@ -76,13 +87,14 @@ func (r *scaleRun) direct(ctx context.Context, out *figures) (err error) {
 	if err := r.meetMachines(ctx); err != nil {
 		return err
 	}
-	r.printLayout()
-	defer r.printSummary(out)
+	tables.printLayout()
+	defer tables.printSummary(out)
 	episodes := r.episodes()
 	if err := r.lead(ctx, episodes[:2]); err != nil {
 		return err
 	}
 	return targetFlags{Attach: r.newPlace(0).hub.Dir, Binary: r.Binary, Work: r.Dir, HostBandwidth: 12_500_000}.with(func(hub *target) error {
+		r.hub = hub
 		placing, cancel := context.WithTimeout(ctx, r.Patience/4)
 		defer cancel()
 		if _, err := hub.cluster.AwaitWithin(placing, func(s cluster.Status) bool { return s.Bundles.Staged == 0 }); err != nil {
@@ -132,17 +144,23 @@ func (r *scaleRun) lead(ctx context.Context, episodes []episode) error {
 			if r.open == nil {
 				return cue{}, nil
 			}
+			if r.lab != nil && r.hub != nil {
+				r.settle(ctx)
+			}
 			return cue{}, clock.Sleep(ctx, time.Until(r.open.ended.Add(r.Rest-headStart)))
 		})
 		if err == nil {
 			err = r.chair.hold(ctx, meetAccount, func(words []word) (cue, error) {
 				err := r.close(words)
 				next.Start = time.Now().Add(headStart)
-				return cue{Start: next.Start, Commit: r.commit, Seconds: r.lastStepSeconds()}, err
+				if r.hasState(e) {
+					next.Start = next.Start.Add(r.lab.Lead)
+				}
+				return cue{Start: next.Start, Commits: r.commits, Seconds: r.lastStepSeconds()}, err
 			})
 		}
 		if err == nil && e.Kind != theEnd {
-			err = r.chair.hold(ctx, meetDone, func(words []word) (cue, error) { return cue{}, r.note(next, words) })
+			err = r.chair.hold(ctx, meetDone, func(words []word) (cue, error) { return cue{Commits: r.commits}, r.note(next, words) })
 		}
 		if err != nil {
 			return fmt.Errorf("%s: %w", e, err)
@@ -153,27 +171,32 @@ func (r *scaleRun) lead(ctx context.Context, episodes []episode) error {
 
 func (r *scaleRun) lastStepSeconds() float64 {
 	for _, e := range slices.Backward(r.records) {
-		if e.Kind == oneStep {
+		if e.Kind == oneStep && len(r.Faults.ofHub(e.Version)) == 0 {
 			return e.ended.Sub(e.Start).Seconds()
 		}
 	}
 	return 0
 }
 
-// note takes an episode's pushes and pulls, which must all be of one commit.
+// note takes an episode's pushes and pulls. Those of a run must all be of one commit.
 func (r *scaleRun) note(e *record, words []word) error {
-	r.open, e.ended = e, time.Now()
-	if pushed := words[0].Work; pushed != nil {
-		r.commit, r.trainers = pushed.Commit, map[string]string{}
+	r.open, e.ended, e.Work = e, time.Now(), make([]*work, len(words))
+	for _, w := range words {
+		e.Works = append(e.Works, w.Works...)
 	}
-	for i, w := range words {
-		e.Work = append(e.Work, w.Work)
-		if w.Work == nil {
-			continue
-		} else if w.Work.Commit != r.commit {
-			return fmt.Errorf("%s has commit %s in place of %s", r.seatOf(i), w.Work.Commit, r.commit)
+	for _, w := range e.Works {
+		if w.Sums != nil {
+			r.commits[w.Run], r.trainers[w.Run] = w.Commit, map[string]string{}
 		}
-		maps.Copy(r.trainers, w.Work.Sums)
+	}
+	for _, w := range e.Works {
+		if w.Commit != r.commits[w.Run] {
+			return fmt.Errorf("%s has commit %s of %s in place of %s", r.seatOf(w.Place), w.Commit, w.Run, r.commits[w.Run])
+		}
+		maps.Copy(r.trainers[w.Run], w.Sums)
+		if last := e.Work[w.Place]; last == nil || w.Ended.After(last.Ended) {
+			e.Work[w.Place] = w
+		}
 	}
 	return nil
 }
@@ -186,8 +209,8 @@ func (r *scaleRun) close(words []word) (err error) {
 	}
 	for i, w := range words {
 		e.Accounts = append(e.Accounts, w.Account)
-		if s := r.seatOf(i); s.Role == "server" && e.Work[i] != nil {
-			err = errors.Join(err, r.checkServer(s, w.Account.Sums))
+		for _, pulled := range w.Account.Copies {
+			err = errors.Join(err, r.checkCopy(r.seatOf(i), pulled))
 		}
 		if profile := w.Account.Profile; len(profile) > 0 {
 			w.Account.Profile = nil
@@ -198,22 +221,23 @@ func (r *scaleRun) close(words []word) (err error) {
 		return err
 	}
 	r.records = append(r.records, e)
-	r.printRow(e)
+	r.tables.printRow(e)
 	return r.save(strings.ReplaceAll(e.String(), " ", "-"), e)
 }
 
-// checkServer fails unless a server has just the files that it asked for, with the trainer's SHA-256.
-func (r *scaleRun) checkServer(s seat, sums map[string]string) error {
-	want := map[string]string{}
-	for i, name := range slices.Sorted(maps.Keys(r.trainers)) {
-		if r.Whole || i%r.Ranks == s.Number%r.Ranks {
-			want[name] = r.trainers[name]
+// checkCopy fails unless a copy has just the files that were asked for, with the trainer's SHA-256.
+func (r *scaleRun) checkCopy(s seat, c copyOf) error {
+	run := r.runs[slices.IndexFunc(r.runs, func(run *trainingRun) bool { return run.name == c.Run })]
+	want, trainers := map[string]string{}, r.trainers[c.Run]
+	for i, name := range slices.Sorted(maps.Keys(trainers)) {
+		if r.Whole && s.Role == "server" || i%run.parts == c.Part {
+			want[name] = trainers[name]
 		}
 	}
-	if len(r.trainers) != r.Files || !maps.Equal(sums, want) {
-		return fmt.Errorf("the files of %s are not the trainer's, at commit %s", s, r.commit)
+	if len(trainers) != run.files || !maps.Equal(c.Sums, want) {
+		return fmt.Errorf("the files of %s on %s are not the trainer's, at commit %s", c.Run, s, r.commits[c.Run])
 	}
-	r.checked += len(sums)
+	r.checked += len(c.Sums)
 	return nil
 }
 

@@ -120,7 +120,7 @@ func (r *scaleRun) printLimit() {
 }
 
 func (r *scaleRun) printUses(steps []*record) {
-	r.table("What the machines did", "Means over the steps without a fault. A push counts until 90% of the ranks had stored their bundles, and a pull from the commit until 90% of the servers had switched.\n"+
+	r.table("What the machines did", "Means over the steps of one kind: in scale, those without a fault. A push counts until 90% of the ranks had stored their bundles, and a pull from the commit until 90% of the servers had switched.\n"+
 		"Computing includes the kernel. The last column has the goroutines that a process had beyond those at rest, by function and caller.",
 		"Phase", "Role", "Granary's cores", "Computing", "Taken by other tenants", "Idle", "Disk busy", "Sent, MB/s", "Waiting in")
 	for _, role := range []string{"rank", "gateway", "stager", "leader", "hosts"} {

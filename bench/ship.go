@@ -41,13 +41,25 @@ var presets = map[string]map[string]any{
 		"gateways": "2", "hosts": "100", "dir": "/dev/shm", "faults": "5:missed,20-22:slow,25:paused"},
 	"full": {"size": "140GB", "files": "40", "steps": "18", "rest": "5s", "ranks": "20", "servers": "20", "controls": "5", "stagers": "20",
 		"gateways": "6", "hosts": "600", "rough": "true", "faults": "5:missed,9:paused,11:busy,13:slow,15:leader,17:dead"},
+
+	// Those of lab.
+	"lab small": {"size": "500MB", "files": "16", "state": "400MB", "ranks": "4", "savers": "2", "servers": "3", "controls": "3", "stagers": "4", "gateways": "2",
+		"hosts": "40", "rest": "1s", "steps": "14", "faults": labSchedule},
+	"lab large": {"size": "8GB", "files": "64", "state": "4GB", "ranks": "8", "savers": "4", "servers": "3", "controls": "5", "stagers": "5", "stager-cores": "2",
+		"gateways": "2", "hosts": "100", "dir": "/dev/shm", "rest": "1s", "steps": "14", "faults": labSchedule},
+	"lab full": {"size": "140GB", "files": "140", "state": "24GB", "ranks": "20", "savers": "4", "servers": "20", "controls": "5", "stagers": "20", "gateways": "6",
+		"hosts": "600", "rough": "true", "rest": "5s", "steps": "14", "faults": labSchedule},
 }
 
-// fromPreset is the kong resolver that fills in the flags of ship and scale.
+// fromPreset is the kong resolver that fills in the flags of ship, scale and lab.
 func fromPreset(ctx *kong.Context, parent *kong.Path, flag *kong.Flag) (any, error) {
 	for _, f := range parent.Flags {
 		if f.Name == "preset" {
-			return presets[ctx.FlagValue(f).(string)][flag.Name], nil
+			preset := ctx.FlagValue(f).(string)
+			if ctx.Command() == "lab" {
+				preset = "lab " + preset
+			}
+			return presets[preset][flag.Name], nil
 		}
 	}
 	return nil, nil
@@ -121,9 +133,9 @@ func (r shipRun) traffic(ctx context.Context, fleet string) error {
 	if r.MakeRoom {
 		flags.Up = append(flags.Up, "--gc-grace="+shortGrace.String())
 	}
-	var l *lab
+	var l *stockLab
 	return r.Rough.onFleet(ctx, fleet, flags, r.rng, func(hub *target) error {
-		l = newLab(hub, r.Data, r.Repos, r.rng)
+		l = newStockLab(hub, r.Data, r.Repos, r.rng)
 		l.makesRoom = r.MakeRoom
 		first, err := l.pushFirst(ctx)
 		if err == nil && fleet == calm {
@@ -138,7 +150,7 @@ func (r shipRun) traffic(ctx context.Context, fleet string) error {
 	})
 }
 
-func (r shipRun) roughTraffic(ctx context.Context, l *lab, groups [][]checkpoint.Push) error {
+func (r shipRun) roughTraffic(ctx context.Context, l *stockLab, groups [][]checkpoint.Push) error {
 	var fill func() error
 	if r.Backlog > 0 {
 		fill = func() error {
@@ -167,7 +179,7 @@ func (r shipRun) roughTraffic(ctx context.Context, l *lab, groups [][]checkpoint
 }
 
 // timePushes fails unless staging drains afterwards and every repository reads back right.
-func (r shipRun) timePushes(ctx context.Context, fleet string, l *lab, groups [][]checkpoint.Push, ready func() error) error {
+func (r shipRun) timePushes(ctx context.Context, fleet string, l *stockLab, groups [][]checkpoint.Push, ready func() error) error {
 	w, err := l.measure(ctx, groups, ready)
 	for _, p := range w.pushes {
 		fmt.Printf("%-5s %-4s repository %2d, %-10s empty cache %-5v %6.2f s\n", fleet, p.Order, p.Repo, p.Change, p.EmptyCache, p.seconds)

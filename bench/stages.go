@@ -182,7 +182,7 @@ func (s step) report(out *figures, all *samples, fleet string) {
 type stagesRun struct {
 	*stagesCmd
 	*samples
-	*lab
+	*stockLab
 	fleet string
 	twins []*researcher // for each user of the lab, the one who pushes to the yardstick; nil with --alone
 	idle  float64       // the processor seconds that the hub spends in each second with nothing to do
@@ -234,8 +234,8 @@ func (c *stagesCmd) yardstick() targetFlags {
 }
 
 func (r *stagesRun) setUp(hub, yardstick *target, rng *rand.Rand) (err error) {
-	r.lab = newLab(hub, r.Data, r.Repeats, rng)
-	r.lab.mount = r.Mount
+	r.stockLab = newStockLab(hub, r.Data, r.Repeats, rng)
+	r.stockLab.mount = r.Mount
 	for _, user := range r.users {
 		if r.LFS {
 			user.client.Env = []string{"HF_HUB_DISABLE_XET=1"}

@@ -50,7 +50,7 @@ func (l *stepLinks) hops() float64 {
 	return 2
 }
 
-// sharedLink is a TCP proxy whose connections share one rate each way, and take the endpoints in turn. A new connection
+// sharedLink is a TCP proxy whose connections share one rate each way, and take the endpoints that answer in turn. A new connection
 // costs a round trip. TCP's slow start is not simulated.
 type sharedLink struct {
 	url      string
@@ -73,9 +73,12 @@ func newSharedLink(ctx context.Context, endpoints []string, bytesPerSecond int64
 			go func() {
 				defer near.Close()
 				time.Sleep(roundTrip)
-				if far, err := net.Dial("tcp", strings.TrimPrefix(endpoints[i%len(endpoints)], "http://")); err == nil {
-					go carry(far, near, up, roundTrip/2, &l.up)
-					carry(near, far, down, roundTrip/2, &l.down)
+				for try := range endpoints {
+					if far, err := net.Dial("tcp", strings.TrimPrefix(endpoints[(i+try)%len(endpoints)], "http://")); err == nil {
+						go carry(far, near, up, roundTrip/2, &l.up)
+						carry(near, far, down, roundTrip/2, &l.down)
+						return
+					}
 				}
 			}()
 		}
