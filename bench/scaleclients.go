@@ -199,7 +199,8 @@ func (c *client) prepare(ctx context.Context, e episode) error {
 	if c.follows() || !c.pushes(c.run, e) {
 		return nil
 	}
-	if c.version++; c.version > 0 && c.run.name == stateRun {
+	c.version++
+	if c.version > 0 && c.run.name == stateRun {
 		c.latest = c.latest.Next(checkpoint.State)
 	} else if c.version > 0 {
 		c.latest = c.latest.Next(c.Change)

@@ -47,7 +47,7 @@ var presets = map[string]map[string]any{
 		"hosts": "40", "rest": "1s", "steps": "14", "faults": labSchedule},
 	"lab large": {"size": "8GB", "files": "64", "state": "4GB", "ranks": "8", "savers": "4", "servers": "3", "controls": "5", "stagers": "5", "stager-cores": "2",
 		"gateways": "2", "hosts": "100", "dir": "/dev/shm", "rest": "1s", "steps": "14", "faults": labSchedule},
-	"lab full": {"size": "140GB", "files": "140", "state": "24GB", "ranks": "20", "savers": "4", "servers": "20", "controls": "5", "stagers": "20", "gateways": "6",
+	"lab full": {"size": "140GB", "files": "140", "state": "16GB", "ranks": "20", "savers": "4", "servers": "20", "controls": "5", "stagers": "20", "gateways": "6",
 		"hosts": "600", "rough": "true", "rest": "5s", "steps": "14", "faults": labSchedule},
 }
 
