@@ -55,6 +55,9 @@ func (n *Node) propose(ctx context.Context, e catalog.Entry) (reply catalog.Repl
 	}
 	era, command := n.Raft.Era(), e.Decoded()
 	defer n.topics.tell(command)
+	if err := n.upkeep.AwaitRestarts(ctx, command); err != nil {
+		return reply, elsewhere(err)
+	}
 	if err := n.upkeep.ConfirmPieces(ctx, command); err != nil {
 		return reply, elsewhere(err)
 	}

@@ -7,6 +7,7 @@ import (
 
 	"granary/internal/catalog"
 	"granary/internal/catalog/remote"
+	"granary/internal/catalog/storage"
 	"granary/internal/clock"
 	"granary/internal/control/backup"
 	"granary/internal/control/consensus"
@@ -79,6 +80,17 @@ func (s *Service) ConfirmPieces(ctx context.Context, command any) error {
 		return remote.ErrNotLeader
 	}
 	return c.Confirmer.Confirm(ctx, resting)
+}
+
+// AwaitRestarts is called before a command is proposed. It holds one that would give up the shards of hosts that are only restarting.
+// That command judges its bundles when it is applied, and so does nothing if the hosts are back.
+func (s *Service) AwaitRestarts(ctx context.Context, command any) error {
+	if _, givesUp := command.(storage.DemandTopUps); !givesUp {
+		return nil
+	} else if c := s.current.Load(); c != nil {
+		return c.Health.AwaitRestarts(ctx)
+	}
+	return nil
 }
 
 // Down lists, in order, the stagers and hosts that this leader takes for down and has not given up. It reports false

@@ -40,7 +40,7 @@ func (t *task) adoptOn(ctx context.Context, sent Sent, patched pushed.Bundle, an
 		return l, nil, errForeignBase
 	}
 	go t.coder.keepBases(context.WithoutCancel(ctx), l)
-	go t.coder.packer.beginTopUps(context.WithoutCancel(ctx), sent.User, l.weakCarriers())
+	go t.coder.packer.beginTopUps(context.WithoutCancel(ctx), sent.Flow, l.weakCarriers())
 
 	earlier := slices.Concat(slices.Collect(maps.Keys(sent.Named())), l.below(src))
 	room := t.coder.Latest.Room(planLen(patched), earlier)

@@ -68,7 +68,7 @@ func NewCoder(c *remote.Client, bundles *bundleread.Reader) *Coder {
 			return storage.GetLineage{Hashes: some}
 		})
 	}
-	return &Coder{cluster: c, bundles: bundles, packer: newPacker(c, bundles.Shelf), cores: semaphore.NewWeighted(int64(max(runtime.GOMAXPROCS(0)/2, 1))),
+	return &Coder{cluster: c, bundles: bundles, packer: newPacker(c, bundles), cores: semaphore.NewWeighted(int64(max(runtime.GOMAXPROCS(0)/2, 1))),
 		lineages: &lineages{read: read}, intermediates: must.Get(lru.New[xet.Hash, []xet.Hash](mostRemembered))}
 }
 

@@ -26,6 +26,7 @@ import (
 	"granary/internal/must"
 	"granary/internal/rpc"
 	"granary/internal/stager/kept"
+	"granary/internal/upload"
 )
 
 var (
@@ -51,6 +52,7 @@ const (
 
 // newest is a bundle of a run's latest step.
 type newest struct {
+	Flow           upload.Flow
 	Hash, Replaces xet.Hash
 	Base           uint64 // the generation on which it leans most
 	Maker          catalog.NodeID
@@ -80,9 +82,9 @@ func newHoldings(coder *Coder, steps *activity) *holdings {
 }
 
 // made notes a patch that this stager has stored.
-func (h *holdings) made(b leaderapi.BundlePlan, l Leaning) {
+func (h *holdings) made(b Sent, l Leaning) {
 	base := l.bases[l.mainBase()].Ref
-	h.note(newest{Hash: b.Hash, Replaces: b.MostNamed(), Base: base.Gen, Maker: h.coder.cluster.Self().ID}, h.untold)
+	h.note(newest{Flow: b.Flow, Hash: b.Hash, Replaces: b.MostNamed(), Base: base.Gen, Maker: h.coder.cluster.Self().ID}, h.untold)
 	go h.coder.bundles.Shelf.Hold(base) //nolint:errcheck // the copy is here, or there was no room for it
 }
 
@@ -130,6 +132,7 @@ func (h *holdings) take(todo map[xet.Hash]bool, n int) (live []holding) {
 func (h *holdings) run(ctx context.Context) {
 	var told, seen []catalog.NodeID
 	var seenSince time.Time
+	absent := absences{}
 	for ; ctx.Err() == nil; clock.Sleep(ctx, calmFor/4) {
 		if !h.coder.cluster.Has(catalog.StagersKeepTheFeed) {
 			continue
@@ -145,6 +148,10 @@ func (h *holdings) run(ctx context.Context) {
 		if !slices.Equal(seen, told) && time.Since(seenSince) > settledFor {
 			told, isOneAway = seen, false
 			h.tellAgain()
+		}
+		absent.note(h.coder.cluster.Roster(), time.Now())
+		if h.isCalm() && absent.takeDue(time.Now()) {
+			h.topUp(ctx)
 		}
 		for h.isCalm() && ctx.Err() == nil {
 			h.tell(ctx, h.take(h.untold, mostRemembered))

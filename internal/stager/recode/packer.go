@@ -12,7 +12,10 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/sync/semaphore"
+	"golang.org/x/sync/singleflight"
 
+	"granary/internal/bundleread"
 	"granary/internal/catalog"
 	"granary/internal/catalog/remote"
 	"granary/internal/catalog/storage"
@@ -22,7 +25,6 @@ import (
 	"granary/internal/format/bundle"
 	"granary/internal/format/pack"
 	"granary/internal/format/xet"
-	"granary/internal/stager/kept"
 	"granary/internal/upload"
 )
 
@@ -48,13 +50,16 @@ type Patch struct {
 type packer struct {
 	cluster *remote.Client
 	staging *upload.Writer
-	shelf   *kept.Shelf
+	bundles *bundleread.Reader
+
+	restaging singleflight.Group // by the carrier's hash
+	restages  *semaphore.Weighted
 }
 
-func newPacker(c *remote.Client, shelf *kept.Shelf) *packer {
+func newPacker(c *remote.Client, bundles *bundleread.Reader) *packer {
 	staging := upload.New(c, 0)
 	staging.ForPacks = true
-	return &packer{c, staging, shelf}
+	return &packer{cluster: c, staging: staging, bundles: bundles, restages: semaphore.NewWeighted(restagesAtOnce)}
 }
 
 // opening waits for the number of a pack's generation. It must be given to record or abandon.
@@ -114,7 +119,7 @@ func (p *packer) record(ctx context.Context, flow upload.Flow, patches []Patch, 
 
 // recordCarried tops up the bases, and leaves out the patches that they still cannot carry.
 func (p *packer) recordCarried(ctx context.Context, flow upload.Flow, patches []Patch, opened opening) ([]bundle.Ref, error) {
-	bases, err := p.strengthenBases(ctx, flow.User, patches)
+	bases, err := p.strengthenBases(ctx, flow, patches)
 	refs := make([]bundle.Ref, len(patches))
 	var carried []Patch
 	var positions []int
@@ -148,7 +153,7 @@ func (p *packer) recordOnce(ctx context.Context, flow upload.Flow, patches []Pat
 	if err != nil {
 		return nil, err
 	}
-	p.shelf.Retain(gen)
+	p.bundles.Shelf.Retain(gen)
 	flip.Draw(flip.Checked).At(flip.Checked, made.Body)
 	err = p.staging.StageOwn(ctx, flow, gen, made.Hash, made.Body, made.Table, func(ref bundle.Ref, receipts []storage.Receipt) ([]storage.Location, error) {
 		swap := storage.RecordPack{Ref: ref, Receipts: receipts, Repo: flow.Repo, User: flow.User}
@@ -158,14 +163,14 @@ func (p *packer) recordOnce(ctx context.Context, flow upload.Flow, patches []Pat
 		}
 		packed, err := remote.Do(ctx, p.cluster, swap)
 		if catalog.CodeOf(err) == storage.NotDurable && topUp { // A host has gone down since the bases were looked up.
-			if _, err = p.strengthenBases(ctx, flow.User, patches); err == nil {
+			if _, err = p.strengthenBases(ctx, flow, patches); err == nil {
 				packed, err = remote.Do(ctx, p.cluster, swap)
 			}
 		}
 		refs = packed.Refs
 		// The next step needs the pack here, even if a spare has overtaken this stager's own copy.
 		if err == nil && !slices.ContainsFunc(receipts, func(r storage.Receipt) bool { return r.Node == p.cluster.Self().ID }) {
-			go p.shelf.Fill(ref, made.Table, 0, made.Body) //nolint:errcheck // it is only a cache
+			go p.bundles.Shelf.Fill(ref, made.Table, 0, made.Body) //nolint:errcheck // it is only a cache
 		}
 		return packed.Condemned, err
 	})

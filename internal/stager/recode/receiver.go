@@ -135,7 +135,7 @@ func (r *Receiver) storeOnce(ctx context.Context, a *arrival) (_ bundle.Ref, lea
 	endRecord(ref.Gen != 0)
 	t.room.shrinkTo(0)
 	if ref.Gen != 0 {
-		r.holdings.made(a.BundlePlan, leaning)
+		r.holdings.made(a.Sent, leaning)
 	}
 	if ref.Gen != 0 && (leaning.NeedsNewBase(member) || leaning.isClosing()) {
 		r.bases.want(a.Flow, leaning.mainBase(), ref)

@@ -10,6 +10,8 @@ import (
 	"granary/internal/catalog/storage"
 	"granary/internal/control/leaderapi"
 	"granary/internal/format/xet"
+	"granary/internal/parallel"
+	"granary/internal/upload"
 )
 
 // topUpStall is how many of the leader's answers, a second apart, may show no progress before a base is given up.
@@ -22,7 +24,7 @@ const topUpRounds = 6
 const basesAsTheyAre, basesToppedUp = false, true
 
 // strengthenBases has the missing shards of the patches' bases written again, and returns the bases as they then are.
-func (p *packer) strengthenBases(ctx context.Context, user catalog.UserID, patches []Patch) (map[xet.Hash]storage.Bundle, error) {
+func (p *packer) strengthenBases(ctx context.Context, flow upload.Flow, patches []Patch) (map[xet.Hash]storage.Bundle, error) {
 	named := map[xet.Hash]bool{}
 	for _, patch := range patches {
 		for _, b := range patch.Bases() {
@@ -32,24 +34,72 @@ func (p *packer) strengthenBases(ctx context.Context, user catalog.UserID, patch
 	hashes := slices.Collect(maps.Keys(named))
 	look := func() (map[xet.Hash]storage.Bundle, error) { return lookUp(ctx, p.cluster, hashes) }
 	return topUpUntilWhole(look, func(short map[uint64]storage.Bundle) ([]uint64, error) {
-		if err := leaderapi.GiveUpDownShards(ctx, p.cluster, slices.Collect(maps.Values(short))); err != nil {
+		if err := p.giveUpDownPieces(ctx, flow, short); err != nil {
 			return nil, err
 		}
-		return leaderapi.AwaitTopUps(ctx, p.cluster, user, slices.Sorted(maps.Keys(short)), topUpStall)
+		return leaderapi.AwaitTopUps(ctx, p.cluster, flow.User, slices.Sorted(maps.Keys(short)), topUpStall)
 	})
 }
 
 // beginTopUps has weak bases topped up while their patches are coded. If that fails, the pack asks again.
-func (p *packer) beginTopUps(ctx context.Context, user catalog.UserID, weak map[xet.Hash]storage.Bundle) {
+func (p *packer) beginTopUps(ctx context.Context, flow upload.Flow, weak map[xet.Hash]storage.Bundle) {
 	short := shortOfShards(weak)
 	if len(short) == 0 {
 		return
 	}
 	ctx, cancel := context.WithTimeout(ctx, leaderapi.PackWithin)
 	defer cancel()
-	if leaderapi.GiveUpDownShards(ctx, p.cluster, slices.Collect(maps.Values(short))) == nil {
-		_, _ = remote.Call(ctx, p.cluster, leaderapi.TopUpMethod, leaderapi.TopUp{User: user, Gens: slices.Sorted(maps.Keys(short))})
+	if p.giveUpDownPieces(ctx, flow, short) == nil {
+		_, _ = remote.Call(ctx, p.cluster, leaderapi.TopUpMethod, leaderapi.TopUp{User: flow.User, Gens: slices.Sorted(maps.Keys(short))})
 	}
+}
+
+// giveUpDownPieces leaves the carriers either safe, or short of shards that a top-up can write. One that rests on staged copies, as
+// the last step's pack often does, gets new copies from here: the leader replaces those of a stager only once that is lost.
+func (p *packer) giveUpDownPieces(ctx context.Context, flow upload.Flow, short map[uint64]storage.Bundle) error {
+	all := slices.Collect(maps.Values(short))
+	if err := leaderapi.GiveUpDownShards(ctx, p.cluster, all); err != nil {
+		return err
+	}
+	thin := slices.DeleteFunc(all, func(b storage.Bundle) bool { return !lacksCopies(b) })
+	return parallel.For(ctx, len(thin), restagesAtOnce, func(ctx context.Context, i int) error {
+		done := p.restaging.DoChan(thin[i].Ref.Hash.String(), func() (any, error) { return nil, p.restage(flow, thin[i].Ref.Hash) })
+		select {
+		case result := <-done:
+			return result.Err
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	})
+}
+
+func lacksCopies(b storage.Bundle) bool {
+	return b.Standing() == storage.Understaged || b.Standing() == storage.Short && b.Health.Copies > 0
+}
+
+// restagesAtOnce bounds the memory for carriers that are being staged again.
+const restagesAtOnce = 2
+
+// restage gives a carrier three copies on stagers that are up, unless it has no more need of them.
+func (p *packer) restage(flow upload.Flow, hash xet.Hash) error {
+	ctx, cancel := context.WithTimeout(context.Background(), leaderapi.PackWithin)
+	defer cancel()
+	if err := p.restages.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer p.restages.Release(1)
+	now, err := lookUp(ctx, p.cluster, []xet.Hash{hash})
+	if err != nil || !lacksCopies(now[hash]) {
+		return err
+	}
+	ref := now[hash].Ref
+	table, err := p.bundles.Table(ctx, ref)
+	if err != nil {
+		return err
+	}
+	return p.staging.Restage(remote.InAnyOrder(ctx), flow, ref, table, func(body []byte) error {
+		return p.bundles.Read(ctx, ref, table, 0, [][]byte{body}, nil)
+	})
 }
 
 // topUpUntilWhole tops up the bases that lack shards, given by generation. Another host may go down meanwhile, so it looks and

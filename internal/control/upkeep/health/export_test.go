@@ -35,3 +35,5 @@ func (m *Monitor) AssumeProbed() {
 		n.probed = true
 	}
 }
+
+func (l *Liveness) ProbeAt(id catalog.NodeID) time.Time { return l.nodes[id].probeAt }

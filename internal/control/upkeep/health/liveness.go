@@ -111,15 +111,21 @@ func (l *Liveness) Observe(id catalog.NodeID, h rpc.Health, err error, starts ui
 		n.failures, n.err = 0, ""
 		return
 	}
+	isRefused := errors.Is(err, syscall.ECONNREFUSED)
+	if isRefused && n.up() {
+		n.refusedSince = now
+	}
 	n.err = err.Error()
 	n.failures++
 	// After a timeout or a refused connection the node is down at once. After any other failure it is probed again
 	// without a pause.
-	if n.took >= n.patience() || errors.Is(err, syscall.ECONNREFUSED) {
+	if n.took >= n.patience() || isRefused {
 		n.failures = max(n.failures, probeTries)
 	}
 	if n.failures < probeTries {
 		n.probeAt = now
+	} else {
+		n.probeAt = now.Add(min(l.probeEvery(n), n.probeAfterRefusal(now)))
 	}
 }
 

@@ -30,6 +30,7 @@ type vitals struct {
 	err          string        // why the last one failed
 	answer       rpc.Health    // the last good answer
 	probedStarts uint32        // the node's Starts when the probe that got that answer began
+	refusedSince time.Time     // when it last went down by refusing a connection
 	answersTo    uint64        // the serial of the key with which it last answered
 
 	// How long it has been silent.
