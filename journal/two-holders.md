@@ -88,5 +88,5 @@ We also suspected memory, since staging there is on tmpfs and the extra copies t
 - Nothing here has been measured at 140 GB, and no dead or added stager on separate machines.
 - An extra copy that the first version's surge has evicted is filled only after the first step.
 - A step now waits for its bases' top-ups, where the gateway used to stage such a bundle plain after 1.5 s.
-- A commit still tops up first if a host of a base is down. Counting the holders' copies would end that, but they would have to be synced, known to the catalog, and unable to give way.
+- A commit still tops up first if a host of a base is down. [Counting the holders' copies would not end that](top-ups-and-steps.md).
 - `hf upload` still goes to the keeper alone. Its gateway has the bytes, and stages them plain if the patch is late.
