@@ -42,3 +42,4 @@ With 20 stagers that is 3 in 20 of the packs that are still staged. The run at f
 
 `TestAStepCanLoseTwentyHostsBesideThoseThatWentDownBeforeItsCommit` takes two hosts down between steps, and two between the pack and the commit, of which one returns empty. It then wipes 20 others and reads the step cold.
 `TestAStepStaysAPatchWhenAStagerWithTheLastPackDies` failed before the change, with one bundle staged plain.
+The first fails, with a file that cannot be read, on a build whose commit takes a sent bundle for a reused one. That bug was planted by hand, and is not among the storms'.

@@ -78,5 +78,7 @@ func TestAStepCanLoseTwentyHostsBesideThoseThatWentDownBeforeItsCommit(t *testin
 
 func (r holding) killAndAwait(names ...string) {
 	must(r.t, r.c.Kill(names...))
-	awaitStatus(r.t, r.c, func(s leaderapi.Status) bool { return len(nodesIn(s, leaderapi.Down))+len(nodesIn(s, leaderapi.Lost)) >= len(names) })
+	awaitStatus(r.t, r.c, func(s leaderapi.Status) bool {
+		return len(nodesIn(s, leaderapi.Down))+len(nodesIn(s, leaderapi.Lost)) >= len(names)
+	})
 }

@@ -26,7 +26,8 @@ type absences map[catalog.NodeID]time.Time
 
 func (a absences) note(roster *remote.Roster, now time.Time) {
 	for _, m := range roster.Members {
-		if _, isKnown := a[m.ID]; m.Role != storage.Host || m.Up {
+		_, isKnown := a[m.ID]
+		if m.Role != storage.Host || m.Up {
 			delete(a, m.ID)
 		} else if !isKnown {
 			a[m.ID] = now
