@@ -1,0 +1,4 @@
+# The whole lab on separate machines
+
+**The question for 32 machines.** On one machine the clients and the hub share cores, and there are no links. With `bench lab` at a quarter of the size, what gives first:
+the smallest run beside twenty others, a state's save, a resume, or nodes that die at the peak? And does the command work across machines, before a run of 105 rests on it?
