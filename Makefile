@@ -98,7 +98,7 @@ $(GRANARY_VENVS)/provider/node_modules/.package-lock.json: test/extra/provider/p
 $(GRANARY_VENVS)/%/bin/pip: | test/extra/%.txt
 	$(INSTALL_VENV)
 
-lint: vet $(ALSO_FOR:%=vet-%) golangci-lint ruff mypy mypy-package layers
+lint: vet $(ALSO_FOR:%=vet-%) golangci-lint ruff mypy layers
 
 layers:
 	go test -count 1 ./test/layers
@@ -119,7 +119,7 @@ mypy: .tools/python/bin/mypy clients
 	.tools/python/bin/mypy --cache-dir .tools/mypy --ignore-missing-imports --check-untyped-defs \
 		--python-executable $(GRANARY_VENVS)/current/bin/python $(filter-out test/known/%,$(SCRIPTS))
 
-# The Python package is checked against the real torch and transformers.
+# The Python package is checked against the real torch and transformers. Those take minutes to install, so `make test-extra` runs this.
 mypy-package: .tools/python/bin/mypy $(GRANARY_VENVS)/ml/bin/pip
 	.tools/python/bin/mypy --cache-dir .tools/mypy-package --strict --allow-untyped-calls --python-executable $(GRANARY_VENVS)/ml/bin/python python/src
 

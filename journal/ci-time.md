@@ -85,3 +85,19 @@ So the pool's jobs keep the 10 cores at a time that they have beside the storms.
 
 Two whole runs on 32 cores then took 38 and 36 minutes, with Go's cache partly warm. Only the second had the machine to itself. For the first 23 minutes the pool ends only about 20 tests, since the rolling upgrade
 holds half of its room for 20 of them. One run adds over 20 GB to Go's cache.
+
+## Where the processor time goes
+
+With the Python package a landing took 49 minutes, where the one before took 39. Lint then installed torch for mypy before any test could start, so that check is now a job of the stage `extra`.
+
+`perf` over five end-to-end tests, on a loaded machine, put 53% of the samples in the kernel. One thread of each Go program, `sysmon`, had 14% of all: it sleeps 20 µs at a time, and each such timer is dear on a virtual machine.
+The pool's jobs now let Linux end their sleeps up to 1 ms late. Two tests ran three ways at once:
+
+| | User and system seconds |
+|---|---|
+| As before | 218 + 138 |
+| **Timers up to 1 ms late** | **202 + 109** |
+| That, and four cores at a time in place of ten | 197 + 110 |
+
+The storms keep exact timers. Tests' own programs, with the race detector, had 20% of the samples, and Python 8%.
+The upgrade under load has no idle wait to cut: each of its 17 mixes of releases takes about 20 s, half of it in the stock client's calls.

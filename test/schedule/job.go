@@ -39,7 +39,16 @@ func (j job) runOn(cores []string) result {
 
 // runInPool is runOn with fewer threads. A Go program starts about one for each core that it may use, and Linux often
 // allows only 32,768 in all, which two dozen clusters on 32 cores would come near.
-func (j job) runInPool(cores []string) result { return j.usingAtMost(min(len(cores), 10)).runOn(cores) }
+func (j job) runInPool(cores []string) result {
+	return j.usingAtMost(min(len(cores), 10)).withLateTimers().runOn(cores)
+}
+
+// withLateTimers lets Linux end the job's sleeps up to a millisecond late. Each Go program has a thread that sleeps 20 µs at a time,
+// which on a virtual machine takes an eighth of a cluster's processor time.
+func (j job) withLateTimers() job {
+	j.command = append([]string{"sh", "-c", `echo 1000000 >/proc/self/timerslack_ns && exec "$@"`, "sh"}, j.command...)
+	return j
+}
 
 // runWhenIdle also has few threads, since each collection of garbage waits for the one that is starved longest.
 func (j job) runWhenIdle() result { return j.usingAtMost(4).runUnder("chrt", "--idle", "0") }

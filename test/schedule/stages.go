@@ -128,7 +128,8 @@ func extra() ([]job, error) {
 	if err := installExtraClients(); err != nil {
 		return nil, err
 	}
-	return eachTest("extra", ".", cluster.Binary)
+	jobs, err := eachTest("extra", ".", cluster.Binary)
+	return append(jobs, job{name: "mypy", command: []string{"make", "mypy-package"}}), err
 }
 
 // knownBugs has a job for each script. Some need root for their disks.
