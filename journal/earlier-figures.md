@@ -462,3 +462,53 @@ The goal is 4 TB/h of new bytes for ten minutes, with a flat backlog. It is met:
 Every file was read back meanwhile. With that, each GB cost 17 CPU s on gateways and 18 on stagers. Twelve gateways **missed** it at 3.18 TB/h, bound by links of about 0.4 GB/s.
 
     bench ingest --size 1GB --files 2 --delete --uploaders 5 --duration 10m    # on each of ten machines
+
+## Goals of version 6 that were measured only during development
+
+Most are single runs, and many had four cores of a busy machine.
+
+| What | Goal | Measured |
+|---|---|---|
+| [p95 of steps of 32 MB](a-servers-step.md#previews-and-waypoints): 80 rough over 120 calm | 1.1 | Met: 1.05, or 0.63 s |
+| [The slowest of 120](what-a-step-has-left.md#the-slowest-of-120-steps), over their median | 2 | Met: 1.21 |
+| A step's delay if [a gateway, a stager or the leader dies](the-hubs-step.md#when-a-node-fails) | 5 s | Met: 0.5 s |
+| [Coding and applying a patch](patch-coder.md#one-pass-and-eight-classes), 22% changed, in CPU s/GB: AVX-512; AVX2 | 0.4; 0.8 | Coding **missed**: 0.53; 0.97. Applying met: 0.37; 0.70 |
+| [Until 2,500 followers have begun](watching-a-release.md#ten-times-the-servers) | 0.2 s | Met: 0.15 s. **Missed** with 64 gateways: 0.33 s |
+| [Pulling a step of 30 GB on ext4](a-servers-step.md#other-shapes), over `cp` and `sync` | 1.2 | Met: 30 to 34 s against 35 to 38 s |
+| [`granary push` of 1 GB](an-early-first-bundle.md#two-ratios-that-seemed-to-have-risen) over `hf upload` to the yardstick: 5% of the tensors replaced; all new | 0.5; 1.0 | **Missed**: 0.77 (0.67-0.78), or 0.83 s; 1.45 (1.24-1.63), or 2.5 s |
+| Ten trained versions of 128 MB, with the hub [overloaded on one core](coding-before-staging.md#what-overload-costs): kept; sent | 0.14 | Met: 0.116. **Missed**: 0.161 and 0.238 |
+| [`.bin`, `.distcp` and GGUF](second-level.md#results), stored and pulled, over safetensors | 1.3 | Met: 1.06 at worst |
+| Commits refused while 2,500 stock clients pull a fragmented file | None | Not measured. [None beside ten clients](releases.md#figures), with the proxy's limit scaled down |
+| [The slowest step beside a state that fills staging](steps-beside-a-state.md#figures), over calm; with nodes dying | 1.5; 3 | **Missed**: 3.7, or 5.0 s. The second, 2.8, is within the noise |
+| [Copies sent to a server that joins between steps](a-standing-fleet.md#figures) | 0.1 | Met: under 0.001 |
+| [Of 25,000 scripted followers](watching-a-release.md#ten-times-the-servers), those without peers or out of `status` | None | Met |
+| [Copies of a patch into a site](a-standing-fleet.md#figures) | 1.5 | Met for six servers: 1.16. **Missed** once after a cut: 2.13 |
+| [Small pushes a second](small-pushes.md) | 2,000 | **Missed**: the catalog takes 636 |
+| [A week of steps](a-week-of-steps.md): commit step p99; a node's memory; no repair after an election for | 50 ms; 16 GB; 30 s | Not measured whole. Parts met them: 18 ms; 4.9 GB; 24 s. **Missed** during cleanup: 160 ms |
+| [Most shards of a bundle in one of ten failure domains](steps-beside-a-state.md#figures): calm; rough | 3; 4 | Met: 3; 4 |
+| Each feature at ten times its usual size: CPU; the leader's memory | 12 x; 1.5 x | Not measured |
+
+## Goals that were never measured with patches
+
+[An earlier section](#before-weights-were-stored-as-patches) has the last figures for these goals:
+
+- **Met then:** `hf upload` of 12 GB while nodes die, new weights to 2,500 scaled-down servers, pulling a fragmented file, space after compaction, and ingest of 4 TB/h with 24 gateways.
+- **Missed, at least partly:** `hf upload` of 140 GB or 2,000 files, its p99 on a rough fleet, the hub's CPU for it, a release to 205 real servers, and pulling more than the cache holds.
+
+## Version 7 beside version 6
+
+The two versions ran in turn, three times each. These are version 7's medians, and in brackets their ratios to version 6's. [Its entry](what-the-fixes-of-version-7-cost.md) has every run.
+
+    bench step --fleets calm --steps 3 --no-rival --size 32MB --servers 2     # and --size 1GB --servers 4
+    bench stages --alone --no-read-back --repeats 1 --pushes trained,trained --pulls --size 32MB     # and 1GB
+
+| What | 32 MB | 1 GB |
+|---|---|---|
+| A trained step, from the trainer to the last follower | **0.46 s (1.12)** | 1.42 s (1.00) |
+| `hf upload` of new weights | 0.80 s (1.03) | 2.18 s (0.99) |
+| `hf upload` of a trained version | 0.84 s (0.98) | 2.31 s (0.93) |
+| A warm `hf download` of it | 0.78 s (1.02) | 1.01 s (0.99) |
+| A cold one | **1.41 s (1.16)** | 2.73 s (0.98) |
+| A cold `granary pull` | **0.75 s (1.08)** | 3.21 s (1.04) |
+
+Bold figures are over 5% slower. The cause is not known.
