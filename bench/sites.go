@@ -32,6 +32,8 @@ type sitesCmd struct {
 	Churn    int               `placeholder:"STEPS" help:"In place of the cut: this many steps in which a follower of each site freezes or dies, and another joins. Then one joins in mid-run, and a site is lost."`
 	Beat     time.Duration     `default:"1s" help:"The time between two steps while that one joins."`
 	SlowJoin int               `default:"1" placeholder:"N" help:"A follower that joins alone runs one part in N of the time until it has a version, as if the checkpoint were larger."`
+	Stock    int               `placeholder:"N" help:"In place of all that: this many stock clients in the first site take each step, from one follower with --serve."`
+	Direct   bool              `help:"Those clients ask the hub themselves."`
 	Change   checkpoint.Change `default:"step" enum:"small-step,step,trained,tuned,dense" help:"What each step changes: ${enum}."`
 	Data     dataFlags         `embed:"" set:"size=256MB"`
 	Target   targetFlags       `embed:""`
@@ -73,6 +75,9 @@ func (c *sitesCmd) Run(ctx context.Context, out *figures) error {
 			defer func() { s.servers.stop() }()
 			r.sites = append(r.sites, s)
 		}
+		if c.Stock > 0 {
+			return r.measureStock(ctx, first, out)
+		}
 		if err := r.measure(ctx, first); err != nil {
 			return err
 		}
@@ -91,7 +96,10 @@ func (c *sitesCmd) Run(ctx context.Context, out *figures) error {
 func (r *sitesRun) newSite(ctx context.Context, i int, away time.Duration) (_ *site, err error) {
 	s := &site{name: fmt.Sprint("site-", i)}
 	proxy := &httputil.ReverseProxy{
-		Rewrite:      func(p *httputil.ProxyRequest) { p.SetURL(must.Get(url.Parse(r.hub.endpoint(i)))) },
+		Rewrite: func(p *httputil.ProxyRequest) {
+			p.SetURL(must.Get(url.Parse(r.hub.endpoint(i))))
+			p.Out.Host = p.In.Host // The URLs in answers must lead over the link too.
+		},
 		Transport:    &http.Transport{MaxIdleConnsPerHost: 1024},
 		ErrorHandler: func(w http.ResponseWriter, _ *http.Request, _ error) { w.WriteHeader(http.StatusBadGateway) },
 		ModifyResponse: func(resp *http.Response) error {

@@ -24,6 +24,7 @@ type pullCmd struct {
 	Include     []string      `placeholder:"GLOB" sep:"none" help:"Take only the files that match. May be repeated."`
 	Exclude     []string      `placeholder:"GLOB" sep:"none" help:"Leave out the files that match. May be repeated."`
 	Peers       peerFlags     `embed:""`
+	Serving     serveFlags    `embed:""`
 	Name        string        `placeholder:"NAME" help:"What 'granary status' calls this server (default: its host name)."`
 	Follow      bool          `help:"Keep running, and pull again whenever the revision moves."`
 	Keep        *int          `placeholder:"N" help:"Leave in the cache the last N revisions that this has pulled. Without it, a follower removes the oldest only to make room."`
@@ -43,7 +44,7 @@ func (c *pullCmd) Validate() error {
 	} else if c.Keep != nil && *c.Keep > 1 && c.LocalDir != "" {
 		return errors.New("--keep is for the cache: a --local-dir has only one revision")
 	}
-	return checkPatterns(c.Include, c.Exclude)
+	return cmp.Or(c.Serving.check(c.Follow), checkPatterns(c.Include, c.Exclude))
 }
 
 func (c *pullCmd) Run(ctx context.Context) error {
@@ -72,6 +73,13 @@ func (c *pullCmd) Run(ctx context.Context) error {
 		}
 		defer node.Close()
 		release, server.FromPeers = node.Release, node.Received
+	}
+	if c.Serving.Serve != "" {
+		stop, err := c.Serving.start(p)
+		if err != nil {
+			return err
+		}
+		defer stop()
 	}
 	defer p.Report(server)()
 	if c.Follow {

@@ -2,16 +2,10 @@ package node
 
 import (
 	"context"
-	"crypto/tls"
 	"errors"
 	"fmt"
-	"log/slog"
 	"net/netip"
 	"net/url"
-	"os"
-	"os/signal"
-	"sync/atomic"
-	"syscall"
 	"time"
 
 	"granary/internal/catalog/storage"
@@ -74,12 +68,9 @@ func (f *Gateway) build(keys *Keyring) (service, error) {
 	if err != nil {
 		return service{}, err
 	}
-	scheme, addr := splitListen(f.PublicListen)
-	var clientTLS *tls.Config
-	if scheme == "https" || f.TLSCert != "" || f.TLSKey != "" {
-		if clientTLS, err = f.clientTLS(); err != nil {
-			return service{}, err
-		}
+	addr, clientTLS, err := clientListener(f.PublicListen, f.TLSCert, f.TLSKey)
+	if err != nil {
+		return service{}, err
 	}
 	provider, err := NewProvider(f.OIDC)
 	if err != nil {
@@ -110,29 +101,4 @@ func NewProvider(cfg signin.Config) (*signin.Provider, error) {
 		return nil, errors.New("--oidc-issuer must be a URL that starts with https://, or with http:// on loopback")
 	}
 	return signin.New(cfg)
-}
-
-// clientTLS serves the certificate, and reads it again on SIGHUP.
-func (f *Gateway) clientTLS() (*tls.Config, error) {
-	if f.TLSCert == "" || f.TLSKey == "" {
-		return nil, errors.New("serving clients over TLS needs --tls-cert and --tls-key; for plain HTTP, start --public-listen with http://")
-	}
-	var current atomic.Pointer[tls.Certificate]
-	load := func() error {
-		cert, err := tls.LoadX509KeyPair(f.TLSCert, f.TLSKey)
-		if err == nil {
-			current.Store(&cert)
-		}
-		return err
-	}
-	hangups := make(chan os.Signal, 1)
-	signal.Notify(hangups, syscall.SIGHUP)
-	go func() {
-		for range hangups {
-			if err := load(); err != nil {
-				slog.Error("keeping the old certificate", "err", err)
-			}
-		}
-	}()
-	return &tls.Config{GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return current.Load(), nil }}, load()
 }

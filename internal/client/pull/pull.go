@@ -21,6 +21,7 @@ import (
 	"granary/internal/client/pull/folder"
 	"granary/internal/client/pull/parts"
 	"granary/internal/client/pull/patching"
+	"granary/internal/client/pull/shelf"
 	"granary/internal/client/pull/spare"
 	"granary/internal/format/progress"
 	"granary/internal/format/refname"
@@ -65,6 +66,7 @@ type Puller struct {
 		connections int
 		until       time.Time
 	} // see expectSteps
+	shelf    *shelf.Shelf                    // nil unless Shelve was called
 	seat     *folder.Seat                    // nil unless Reload is set
 	loaded   atomic.Value                    // see lastLoaded
 	followed atomic.Pointer[folder.Revision] // what Follow last switched to
@@ -176,6 +178,7 @@ func (p *Puller) do(ctx context.Context, j job) (out Result, done *checkedRevisi
 	if err != nil && ctx.Err() != nil {
 		err = context.Cause(ctx)
 	}
+	p.shelf.End(cmp.Or(out.Commit, j.commit), err != nil && !errors.Is(err, errNotWanted))
 	out.Bytes.Hub, out.Seconds = p.Hub.Received()-before, times.Seconds
 	if out.Commit == "" { // The try ended before it could report that it had begun.
 		if errors.Is(err, errNotWanted) {

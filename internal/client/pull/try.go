@@ -80,6 +80,7 @@ func (p *Puller) tryOnce(ctx context.Context, j job, before int64, times *timeli
 	}
 	try.rev.Commit, try.rev.Prepared = try.head.Commit, try.head.Prepared
 	j.reporter.begin(try.head, &try.progress, before)
+	p.shelf.Begin(try.rev.Commit, &try.progress.Done)
 	published, err := try.run(ctx)
 	if err := try.checkGuess(); err != nil {
 		return out, nil, err
@@ -93,6 +94,7 @@ func (p *Puller) tryOnce(ctx context.Context, j job, before int64, times *timeli
 	} else if err != nil {
 		return out, nil, err
 	}
+	try.shelve()
 	try.folder.Trim(ctx, try.rev, p.Keep)
 	out.Path, try.rev.Checked = published.Dir, published
 	repoID, _ := try.lookups.repoID() // A failure would have ended the try.

@@ -57,6 +57,12 @@ func asLookup(r *http.Request) (stockLookup, bool) {
 	return stockLookup{client, match[1]}, true
 }
 
+// IsLookup reports whether a client would use its old copy if this request failed in the ordinary way.
+func IsLookup(r *http.Request) bool {
+	_, ok := asLookup(r)
+	return ok
+}
+
 // preventFallback rewords a refusal that would make the stock client use its old copy.
 func preventFallback(w http.ResponseWriter, r *http.Request, e *Error) *Error {
 	lookup, ok := asLookup(r)

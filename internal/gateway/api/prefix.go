@@ -2,20 +2,39 @@ package api
 
 // A proxy may serve the hub under a path such as /hub. It takes that off each request, and names it in
 // X-Forwarded-Prefix. Routes never see it: BaseURL, addPrefix and PrefixLinks put it back in what they answer.
-// Like Host, the header needs no trust, since it changes only the answer to whoever sent it.
+// A follower that serves its site names its own address in hubapi.EndpointHeader, which then counts instead.
+// Like Host, these headers need no trust, since they change only the answer to whoever sent them.
 
 import (
 	"net/http"
 	"regexp"
 	"strings"
+
+	"granary/internal/client/hubapi"
 )
 
-var prefixPattern = regexp.MustCompile(`^(/[\w~-][\w.~-]*)+$`)
+const prefixForm = `(?:/[\w~-][\w.~-]*)*`
+
+var (
+	prefixPattern   = regexp.MustCompile(`^` + prefixForm + `$`)
+	endpointPattern = regexp.MustCompile(`^https?://[\w.:\[\]-]+(` + prefixForm + `)$`)
+)
 
 // Prefix is the path under which the client reaches the hub, or "".
 func Prefix(r *http.Request) string {
+	if endpoint := servedAt(r); endpoint != "" {
+		return endpointPattern.FindStringSubmatch(endpoint)[1]
+	}
 	if p := strings.TrimSuffix(r.Header.Get("X-Forwarded-Prefix"), "/"); p != "" && len(p) <= 256 && prefixPattern.MatchString(p) {
 		return p
+	}
+	return ""
+}
+
+// servedAt is the address of the follower through which the client has come, or "".
+func servedAt(r *http.Request) string {
+	if endpoint := r.Header.Get(hubapi.EndpointHeader); endpoint != "" && len(endpoint) <= 512 && endpointPattern.MatchString(endpoint) {
+		return endpoint
 	}
 	return ""
 }

@@ -32,6 +32,9 @@ func Time(t time.Time) string { return t.UTC().Format("2006-01-02T15:04:05.000Z"
 
 // BaseURL is the address that the client used, with no trailing slash.
 func BaseURL(r *http.Request) string {
+	if endpoint := servedAt(r); endpoint != "" {
+		return endpoint
+	}
 	if r.TLS != nil || r.Header.Get("X-Forwarded-Proto") == "https" {
 		return "https://" + r.Host + Prefix(r)
 	}

@@ -29,6 +29,8 @@ type call struct {
 	name   string         // the name in the URL, which may be a former one; set by inRepo
 	asText bool           // a file is to be served as plain text; set by raw
 	reread bool           // the read has started again; set by retries
+	// omitted is the SHA-256 of a file whose bytes the caller, a follower, will send itself; set by resolve.
+	omitted string
 }
 
 // route authenticates a request, and then serves it.

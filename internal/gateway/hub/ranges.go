@@ -8,6 +8,7 @@ import (
 	"strconv"
 	"strings"
 
+	"granary/internal/client/hubapi"
 	"granary/internal/gateway/api"
 	"granary/internal/gateway/reporead"
 )
@@ -36,6 +37,13 @@ func (c *call) sendRange(out *api.Download, name string, size int64, send repore
 	}
 	out.Header.Set("Content-Length", strconv.FormatInt(length, 10))
 	if c.Request.Method == http.MethodHead || length == 0 {
+		out.Start()
+		return nil
+	}
+	if c.omitted != "" {
+		out.Header.Del("Content-Length")
+		out.Header.Set(hubapi.OmitHeader, hubapi.Omitted{Status: out.Status, SHA256: c.omitted, Offset: offset, Length: length}.String())
+		out.Status = http.StatusNoContent
 		out.Start()
 		return nil
 	}

@@ -13,6 +13,7 @@ import (
 	"granary/internal/catalog"
 	"granary/internal/catalog/repos/revisions"
 	"granary/internal/catalog/repos/trees"
+	"granary/internal/client/hubapi"
 	"granary/internal/format/gitobj"
 	"granary/internal/gateway/api"
 	"granary/internal/gateway/pinning"
@@ -101,6 +102,9 @@ func (c *call) resolve() error {
 	}
 	if err != nil {
 		return err
+	}
+	if c.Request.Header.Get(hubapi.OmitHeader) != "" {
+		c.omitted = e.SHA256.String()
 	}
 	return c.sendRange(out, name, e.Size, send)
 }

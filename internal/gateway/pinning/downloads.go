@@ -20,6 +20,7 @@ import (
 	"granary/internal/catalog/repos"
 	"granary/internal/catalog/repos/revisions"
 	"granary/internal/catalog/repos/trees"
+	"granary/internal/client/hubapi"
 	"granary/internal/gateway/api"
 )
 
@@ -28,9 +29,6 @@ const (
 	offeredPrefix, maxOffered = "gr_offered_", 32
 	// xetUserCookie is set for a process that has asked for a Xet token.
 	xetUserCookie = "gr_xet"
-
-	// maxPlainDownload is the largest file that the client will fetch without Xet.
-	maxPlainDownload = 50e9
 )
 
 // PinFile completes the header h of the answer to a HEAD of the file e, which was found in the commit at, so that the
@@ -71,7 +69,7 @@ func (p Process) pathParts() (parts []string, rev int) {
 // offerXet reports whether it is safe to give the client Xet headers. If that takes a cookie, it sets one.
 func (p Process) offerXet(client api.StockClient, e trees.TreeEntry) bool {
 	switch {
-	case e.Size > maxPlainDownload || !client.MayBeDownloading():
+	case e.Size > hubapi.MaxPlainDownload || !client.MayBeDownloading():
 		return true
 	case !client.LabelsDownloads:
 		// A client that does not label its downloads drops its cookies when it resumes, and its GET then

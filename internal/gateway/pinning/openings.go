@@ -30,6 +30,7 @@ import (
 	"granary/internal/catalog/repos/freshness"
 	"granary/internal/catalog/repos/revisions"
 	"granary/internal/catalog/repos/trees"
+	"granary/internal/client/hubapi"
 	"granary/internal/clock"
 	"granary/internal/gateway/api"
 )
@@ -136,7 +137,7 @@ func (v *version) mayRead(part string) bool {
 func (p Process) NoteHead(at revisions.Commit, e trees.TreeEntry) error {
 	v := &version{Process: p, at: at, e: e}
 	client, stock := api.Stock(p.Request)
-	withHfTransfer := !client.LabelsDownloads && e.Size > maxPlainDownload
+	withHfTransfer := !client.LabelsDownloads && e.Size > hubapi.MaxPlainDownload
 	byXet := api.IsRust(p.Request) && e.Kind == trees.Large
 	if p.revCanMove() && (stock && withHfTransfer || !stock && !byXet) {
 		v.open()

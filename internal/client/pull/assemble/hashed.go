@@ -45,6 +45,16 @@ func (h *Hashed) note(key hashedFile, crc uint32) {
 	h.newer[key] = crc
 }
 
+// CRC returns the CRC-32C that a file of this size and time had when it was found to have this SHA-256.
+func (h *Hashed) CRC(sum string, info fs.FileInfo) (crc uint32, known bool) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if crc, known = h.newer[keyOf(sum, info)]; !known {
+		crc, known = h.older[keyOf(sum, info)]
+	}
+	return crc, known
+}
+
 // Unchanged reports whether a file is still as it was when it was found to have this SHA-256.
 func (h *Hashed) Unchanged(f *os.File, sum string) bool {
 	info, err := f.Stat()
@@ -52,12 +62,7 @@ func (h *Hashed) Unchanged(f *os.File, sum string) bool {
 		return false
 	}
 	key := keyOf(sum, info)
-	h.mu.Lock()
-	want, known := h.newer[key]
-	if !known {
-		want, known = h.older[key]
-	}
-	h.mu.Unlock()
+	want, known := h.CRC(sum, info)
 	if !known {
 		return false
 	}
