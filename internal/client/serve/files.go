@@ -13,6 +13,7 @@ import (
 	"granary/internal/client/hubapi"
 	"granary/internal/client/pull/shelf"
 	"granary/internal/gateway/api"
+	"granary/internal/gateway/bulksend"
 )
 
 const (
@@ -74,7 +75,8 @@ func (x *exchange) getFile(out *http.Request, path string) (*http.Response, erro
 		default:
 			resp.Header.Del(hubapi.OmitHeader)
 			resp.Header.Set("Content-Length", strconv.FormatInt(omitted.Length, 10))
-			resp.StatusCode, resp.ContentLength, resp.Body = omitted.Status, omitted.Length, paced{file, http.NewResponseController(x.w)}
+			resp.StatusCode, resp.ContentLength, resp.Body = omitted.Status, omitted.Length, file
+			x.sendsOwnBytes = true
 			return resp, nil
 		}
 	}
@@ -98,13 +100,19 @@ func (x *exchange) await(ctx context.Context, commit, path, sum string) *shelf.R
 	}
 }
 
-// paced gives the client stallLimit to take each block that is read.
-type paced struct {
-	*shelf.Reader
-	client *http.ResponseController
+// bodyWriter is where the proxy writes the answer. It sends the follower's own bytes as a gateway does, in few system calls.
+type bodyWriter struct {
+	http.ResponseWriter
+	x *exchange
 }
 
-func (p paced) Read(room []byte) (int, error) {
-	_ = p.client.SetWriteDeadline(time.Now().Add(stallLimit)) // It fails only if the connection is gone.
-	return p.Reader.Read(room)
+func (w bodyWriter) Write(p []byte) (int, error) {
+	if !w.x.sendsOwnBytes {
+		return w.ResponseWriter.Write(p)
+	}
+	_ = http.NewResponseController(w.ResponseWriter).SetWriteDeadline(time.Now().Add(stallLimit)) // It fails only if the connection is gone.
+	return len(p), bulksend.Send(w.x.r.Context(), w.ResponseWriter, p, bulksend.Extent{})
 }
+
+// Unwrap serves http.ResponseController.
+func (w bodyWriter) Unwrap() http.ResponseWriter { return w.ResponseWriter }

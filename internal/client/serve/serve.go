@@ -57,9 +57,10 @@ func New(endpoint string, transport http.RoundTripper, repo hubapi.Repo, files *
 // exchange is one request of a client.
 type exchange struct {
 	*Server
-	w     http.ResponseWriter
-	r     *http.Request
-	began time.Time
+	w             http.ResponseWriter
+	r             *http.Request
+	began         time.Time
+	sendsOwnBytes bool
 }
 
 func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
@@ -73,9 +74,9 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	_ = http.NewResponseController(w).EnableFullDuplex() // The hub may answer an upload before it has read all of it.
-	x := &exchange{s, w, api.Arrive(r), time.Now()}
+	x := &exchange{Server: s, w: w, r: api.Arrive(r), began: time.Now()}
 	proxy := httputil.ReverseProxy{Rewrite: x.rewrite, Transport: x, ErrorHandler: x.refuse, BufferPool: blocks{}, ErrorLog: quiet}
-	proxy.ServeHTTP(w, r)
+	proxy.ServeHTTP(bodyWriter{w, x}, r)
 }
 
 // quiet drops the proxy's complaints of downloads that broke off.
