@@ -23,7 +23,8 @@ func ServeClients(at, certFile, keyFile string, handler http.Handler) (endpoint 
 	}
 	scheme := "http://"
 	srv, err := listen(addr, handler, func(l net.Listener) net.Listener {
-		if addr = l.Addr().String(); config != nil {
+		addr = l.Addr().String()
+		if config != nil {
 			scheme, l = "https://", tls.NewListener(l, config)
 		}
 		return l

@@ -187,7 +187,8 @@ func (s *servedSite) awaitReassurances(n int, file string) {
 	ctx, cancel := context.WithCancel(s.t.Context())
 	defer cancel()
 	req, err := http.NewRequestWithContext(httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{Got1xxResponse: func(int, textproto.MIMEHeader) error {
-		if n--; n == 0 {
+		n--
+		if n == 0 {
 			cancel()
 		}
 		return nil

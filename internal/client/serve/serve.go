@@ -45,7 +45,7 @@ type Server struct {
 	shelf     *shelf.Shelf
 	via       string // shows a request that has been here before
 	say       func(message string)
-	saidAt    atomic.Int64 // when the user was last told that the hub is out of reach, in Unix seconds
+	saidAt    atomic.Pointer[time.Time] // when the user was last told that the hub is out of reach
 }
 
 // New returns a Server for the follower of a repository, which reaches the hub at endpoint by transport.
@@ -146,7 +146,7 @@ func (x *exchange) refuse(w http.ResponseWriter, _ *http.Request, err error) {
 		panic(http.ErrAbortHandler)
 	}
 	// Only the user is told why, since the error has addresses, and the client's token has not been checked.
-	if last, now := x.saidAt.Load(), time.Now().Unix(); now-last >= 60 && x.saidAt.CompareAndSwap(last, now) {
+	if last := x.saidAt.Load(); (last == nil || x.began.Sub(*last) > time.Minute) && x.saidAt.CompareAndSwap(last, &x.began) {
 		x.say("Cannot reach the hub for a client: " + api.Redact(err.Error()))
 	}
 	api.WriteError(w, x.r, &api.Error{Status: http.StatusServiceUnavailable, RetryAfter: time.Second,

@@ -72,9 +72,11 @@ func (s *Shelf) Put(commit string, files []File) {
 	s.change(func() {
 		added := revision{commit, map[string]*held{}}
 		for _, f := range files {
-			if added.files[f.SHA256] = s.find(f.SHA256); added.files[f.SHA256] == nil || added.files[f.SHA256].File != f {
-				added.files[f.SHA256] = &held{File: f, say: s.Say}
+			known := s.find(f.SHA256)
+			if known == nil || known.File != f {
+				known = &held{File: f, say: s.Say}
 			}
+			added.files[f.SHA256] = known
 		}
 		older := slices.DeleteFunc(s.revisions, func(r revision) bool { return r.commit == commit })
 		s.revisions = slices.Insert(older[:min(len(older), revisionsKept-1)], 0, added)
