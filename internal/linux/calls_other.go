@@ -57,3 +57,6 @@ func AdoptOrphans() error { return Require() }
 
 // SignalDescendants reaches only those that are in the process group.
 func SignalDescendants(group int, signal syscall.Signal) { _ = syscall.Kill(-group, signal) }
+
+// IsLocal is false, since only Linux says so.
+func IsLocal(*os.File) bool { return false }

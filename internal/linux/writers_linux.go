@@ -50,3 +50,9 @@ func tryLease(f *os.File, kind int) error {
 	}
 	return err
 }
+
+var localFileSystems = []uint32{unix.TMPFS_MAGIC, unix.EXT4_SUPER_MAGIC, unix.XFS_SUPER_MAGIC, unix.BTRFS_SUPER_MAGIC, unix.F2FS_SUPER_MAGIC}
+
+// IsLocal reports whether a file is known to be in this machine's memory or on its disks. Other file systems may serve a
+// mapping a page at a time.
+func IsLocal(f *os.File) bool { return slices.Contains(localFileSystems, fileSystemOf(f)) }

@@ -37,6 +37,8 @@ var roundConstants = func() (k [64]uint32) {
 // hashTogether advances up to MostLanes lanes, whose data have one length, which is not zero.
 func hashTogether(lanes []lane) {
 	switch {
+	case len(lanes) == 1 && narrowLanes == 2:
+		hashOne(lanes[0])
 	case len(lanes) == 2 && narrowLanes == 2:
 		hashTwo(lanes[0], lanes[1])
 	case len(lanes) > 2 && hasSixteen:
@@ -49,15 +51,31 @@ func hashTogether(lanes []lane) {
 // pairOrder is the order in which the SHA instructions take the words of a state.
 var pairOrder = [8]int{5, 4, 1, 0, 7, 6, 3, 2}
 
+func (s *state) inPairOrder() (ordered state) {
+	for i, word := range pairOrder {
+		ordered[i] = s[word]
+	}
+	return ordered
+}
+
+func (s *state) setFromPairOrder(ordered state) {
+	for i, word := range pairOrder {
+		s[word] = ordered[i]
+	}
+}
+
+// hashOne differs from crypto/sha256 in that it fetches ahead, across pages too.
+func hashOne(l lane) {
+	s := l.state.inPairOrder()
+	oneStream(&s, &l.data[0], len(l.data), &roundConstants)
+	l.state.setFromPairOrder(s)
+}
+
 func hashTwo(a, b lane) {
-	var first, second state
-	for i, word := range pairOrder {
-		first[i], second[i] = a.state[word], b.state[word]
-	}
+	first, second := a.state.inPairOrder(), b.state.inPairOrder()
 	twoStreams(&first, &second, &a.data[0], &b.data[:len(a.data)][0], len(a.data), &roundConstants)
-	for i, word := range pairOrder {
-		a.state[word], b.state[word] = first[i], second[i]
-	}
+	a.state.setFromPairOrder(first)
+	b.state.setFromPairOrder(second)
 }
 
 func hashSixteen(lanes []lane) {
@@ -78,6 +96,9 @@ func hashSixteen(lanes []lane) {
 		}
 	}
 }
+
+//go:noescape
+func oneStream(s *state, data *byte, n int, k *[64]uint32)
 
 //go:noescape
 func twoStreams(a, b *state, dataA, dataB *byte, n int, k *[64]uint32)

@@ -81,3 +81,43 @@ block:
 	SUBQ    $64, CX
 	JNZ     block
 	RET
+
+#define EARLY_ONE(at, w) VMOVDQU at(SI), w; VPSHUFB X14, w, w; ROUNDS(at, w, X1, X2)
+#define LATE_ONE(at, w0, w1, w2, w3) EXTEND(w0, w1, w2, w3); ROUNDS(at, w0, X1, X2)
+
+#define SIXTEEN_ONE(at) \
+	LATE_ONE(at, X3, X4, X5, X6);      \
+	LATE_ONE((at+16), X4, X5, X6, X3); \
+	LATE_ONE((at+32), X5, X6, X3, X4); \
+	LATE_ONE((at+48), X6, X3, X4, X5)
+
+// func oneStream(s *state, data *byte, n int, k *[64]uint32)
+TEXT ·oneStream(SB), NOSPLIT, $0-32
+	MOVQ    s+0(FP), AX
+	MOVQ    data+8(FP), SI
+	MOVQ    n+16(FP), CX
+	MOVQ    k+24(FP), DX
+	VMOVDQU bigEndian<>(SB), X14
+	VMOVDQU (AX), X1
+	VMOVDQU 16(AX), X2
+
+block:
+	PREFETCHT0 2048(SI)
+	VMOVDQA    X1, X7
+	VMOVDQA    X2, X8
+	EARLY_ONE(0, X3)
+	EARLY_ONE(16, X4)
+	EARLY_ONE(32, X5)
+	EARLY_ONE(48, X6)
+	SIXTEEN_ONE(64)
+	SIXTEEN_ONE(128)
+	SIXTEEN_ONE(192)
+	VPADDD     X7, X1, X1
+	VPADDD     X8, X2, X2
+	ADDQ       $64, SI
+	SUBQ       $64, CX
+	JNZ        block
+
+	VMOVDQU X1, (AX)
+	VMOVDQU X2, 16(AX)
+	RET

@@ -24,10 +24,13 @@ type Waypoints struct {
 	known  sync.WaitGroup
 }
 
+// Wait returns once the block is hashed. Any goroutine may call it.
+func (w *Waypoints) Wait() { w.known.Wait() }
+
 // Within waits until the block is hashed, and returns the waypoints of the stream's bytes [from, to), which lie in it.
 // Any goroutine may call it.
 func (w *Waypoints) Within(from, to int64) []Waypoint {
-	w.known.Wait()
+	w.Wait()
 	return w.all[CountWaypoints(w.offset, from):CountWaypoints(w.offset, to)]
 }
 

@@ -7,9 +7,10 @@ package sha256lanes
 
 import (
 	"runtime"
-	"runtime/debug"
 	"slices"
 	"sync"
+
+	"granary/internal/filemap"
 )
 
 const (
@@ -135,19 +136,11 @@ func hashTurn(streams []*Hash, firsts []queued, n int) {
 
 // hashDespiteFaults skips the data of a lane that cannot be read, such as a mapping of a file that has been cut short.
 func hashDespiteFaults(lanes []lane) {
-	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
-	defer func() {
-		switch failure := recover(); failure.(type) {
-		case nil:
-		case interface{ Addr() uintptr }:
-			for i := 0; len(lanes) > 1 && i < len(lanes); i++ { // No state has changed yet.
-				hashDespiteFaults(lanes[i : i+1])
-			}
-		default:
-			panic(failure)
+	if !filemap.Touch(func() { hashTogether(lanes) }) && len(lanes) > 1 {
+		for i := range lanes { // No state has changed yet.
+			hashDespiteFaults(lanes[i : i+1])
 		}
-	}()
-	hashTogether(lanes)
+	}
 }
 
 // advance drops n hashed bytes from a stream's queue, and takes the stream back from its worker.

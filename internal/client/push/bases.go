@@ -111,8 +111,8 @@ func (p *Pusher) listBase() (files []*file) {
 	return files
 }
 
-// baseOf returns nil unless the file resembles an earlier one.
-func (b *bases) baseOf(f *file) *xetupload.Base {
+// baseOf returns nil unless the file resembles an earlier one. count is told of the bytes that are read in place.
+func (b *bases) baseOf(f *file, count func(n int)) *xetupload.Base {
 	if b == nil || f.size() < leastPatched || b.known[f.stamp()] != "" {
 		return nil
 	}
@@ -130,7 +130,7 @@ func (b *bases) baseOf(f *file) *xetupload.Base {
 	for _, base := range patch.Request(found.Plan).Bases() {
 		go v.sha256[base]() //nolint:errcheck // this only starts the work early
 	}
-	return &xetupload.Base{Plan: withKinds(found.Plan, f.tensors()), Read: readAt, Refused: b.refused,
+	return &xetupload.Base{Plan: withKinds(found.Plan, f.tensors()), Read: readAt, InPlace: f.inPlace(count), Refused: b.refused,
 		ReadAgain: func(into []byte, offset int64) error { return readAt(f.local, into, offset) },
 		SHA256:    func(base string) (string, error) { return v.sha256[base]() }}
 }

@@ -60,12 +60,30 @@ func (m *InMemory) planAgainst(earlier earlierVersion) (plan patch.Plan, bases m
 	return patch.Plan(plan.Within(0, int64(len(m.Bytes)))), bases
 }
 
-func (m *InMemory) readAt(into []byte, offset int64) error {
-	if offset < 0 || offset+int64(len(into)) > int64(len(m.Bytes)) {
-		return io.ErrUnexpectedEOF
+func (m *InMemory) view(from, to int64) ([]byte, error) {
+	if from < 0 || to > int64(len(m.Bytes)) {
+		return nil, io.ErrUnexpectedEOF
 	}
-	copy(into, m.Bytes[offset:])
-	return nil
+	return m.Bytes[from:to], nil
+}
+
+func (m *InMemory) readAt(into []byte, offset int64) error {
+	view, err := m.view(offset, offset+int64(len(into)))
+	copy(into, view)
+	return err
+}
+
+// heldInPlace is an xetupload.InPlace.
+type heldInPlace struct {
+	file  *InMemory
+	bases map[string]*InMemory
+}
+
+func (h heldInPlace) View(from, to int64) ([]byte, error) { return h.file.view(from, to) }
+func (heldInPlace) Close() error                          { return nil }
+
+func (h heldInPlace) ViewBase(base string, from, to int64) ([]byte, error) {
+	return h.bases[base].view(from, to)
 }
 
 // baseIn returns nil unless a sample shows that patches are worth having for the file.
@@ -87,7 +105,7 @@ func (m *InMemory) baseIn(earlier earlierVersion, refused func(why error)) *xetu
 	if !isWorth {
 		return nil
 	}
-	return &xetupload.Base{Plan: plan, Read: read, ReadAgain: m.readAt, Refused: refused,
+	return &xetupload.Base{Plan: plan, Read: read, InPlace: heldInPlace{m, bases}, ReadAgain: m.readAt, Refused: refused,
 		SHA256: func(base string) (string, error) { return bases[base].sha256, nil }}
 }
 

@@ -28,7 +28,7 @@ func (p *Pusher) upload(ctx context.Context, to *hubcall.Upload, journal *xetupl
 	for i, f := range large {
 		data := &reader{file: f, left: f.size(), count: p.countRead, later: secondReadings.Go}
 		defer data.close()
-		contents[i], total = xetupload.Content{Size: f.size(), Data: data, Base: func() *xetupload.Base { return p.bases.baseOf(f) }}, total+f.size()
+		contents[i], total = xetupload.Content{Size: f.size(), Data: data, Base: func() *xetupload.Base { return p.bases.baseOf(f, p.countRead) }}, total+f.size()
 	}
 	p.Progress.Read.Store(0)
 	p.Progress.Total.Store(total)

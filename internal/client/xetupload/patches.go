@@ -10,7 +10,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
-	"granary/internal/format/likeness"
+	"granary/internal/filemap"
 	"granary/internal/format/patch"
 	"granary/internal/format/pushed"
 	"granary/internal/format/xet"
@@ -22,12 +22,16 @@ type Base struct {
 	// Plan names each base in any way that the functions below understand.
 	Plan patch.Plan
 	Read pushed.BaseReader
+	// InPlace, if set, is used in place of the content's Data, and mostly of Read. Push closes it.
+	InPlace InPlace
 	// SHA256 returns the name by which the hub knows a base, in hexadecimal.
 	SHA256 func(base string) (string, error)
 	// ReadAgain reads the file itself, for a bundle whose patches the hub has refused.
 	ReadAgain func(into []byte, offset int64) error
 	// Refused is told why a bundle is sent plain after all.
 	Refused func(why error)
+
+	isUnreadable atomic.Bool // a run of the file has no patch, since its mapping has failed
 }
 
 // patching is what an upload needs to send patches.
@@ -69,21 +73,31 @@ func (r *run) encodePatch() {
 	defer workspaces.Put(w)
 	base, end := w.base[:len(r.data)], r.offset+int64(len(r.data))
 	r.request = r.bare.leaveBare(r.base.Plan.Within(r.offset, end))
-	if !r.request.Fits() || r.base.Read.Fill(base, r.request) != nil {
+	isCoded := false
+	if r.request.Fits() {
+		view := r.base.viewOf(r.request)
+		isCoded = view != nil && r.codeAgainst(w, view) || r.base.Read.Fill(base, r.request) == nil && r.codeAgainst(w, base)
+	}
+	if !isCoded {
 		r.request = patch.Plan{}.Within(r.offset, end)
 		clear(base)
+		isCoded = r.codeAgainst(w, base)
 	}
-	w.coded = patch.Encode(w.coded[:0], r.request, base, r.data)
-	r.isAlike = float64(len(w.coded)) <= patch.WorthShare*float64(len(base)) || likeness.PartlyAlike(r.data, base)
+	if !isCoded {
+		r.base.isUnreadable.Store(true)
+	}
 	r.body, r.release = slices.Clone(w.coded), func() {}
 }
 
 // endsAsBase reports whether the last bytes of a block, which starts at the offset, are those of the base.
-func (b *Base) endsAsBase(block []byte, offset int64) bool {
+func (b *Base) endsAsBase(block []byte, offset int64) (same bool) {
 	w := workspaces.Get()
 	defer workspaces.Put(w)
 	base, end := w.base[:min(xet.MinChunkLen, len(block))], offset+int64(len(block))
-	return b.Read.Fill(base, b.Plan.Within(end-int64(len(base)), end)) == nil && bytes.HasSuffix(block, base)
+	if b.Read.Fill(base, b.Plan.Within(end-int64(len(base)), end)) == nil {
+		filemap.Touch(func() { same = bytes.HasSuffix(block, base) })
+	}
+	return same
 }
 
 // densest is the share of its data above which a patch saves too little beside the plain frames. It admits a training state.
@@ -103,6 +117,9 @@ func areWorthSending(patches []*run) bool {
 
 // sendPatched sends a bundle whose runs are patches. If they gain little, or the hub cannot use them, it sends the bundle plain.
 func (u *upload) sendPatched(ctx context.Context, hash xet.Hash, runs []*run) error {
+	if slices.ContainsFunc(runs, func(r *run) bool { return r.base.isUnreadable.Load() }) {
+		return filemap.ErrUnreadable
+	}
 	if areWorthSending(runs) && u.patches.refusals.Load() < mostRefusals {
 		refused := true
 		patched, err := asPatched(runs)

@@ -2,44 +2,27 @@ package xetupload
 
 // This file reads one file, once, in blocks.
 //
-// One goroutine reads it, and has it cut by others: see cutter.go. SHA-256 follows on another core.
-// Each block then has a goroutine that hashes its chunks, finds them places once the block before has, and encodes them.
-// One large file therefore goes about as fast as SHA-256 alone.
+// Each block has a goroutine that cuts it, hashes its chunks, finds them places once the block before has, and encodes them.
+// SHA-256 follows on another core. One large file therefore goes about as fast as SHA-256 alone.
 
 import (
+	"cmp"
 	"context"
 	"math/rand/v2"
 	"sync"
 
+	"granary/internal/filemap"
 	"granary/internal/format/xet"
-	"granary/internal/pool"
 	"granary/internal/sha256lanes"
 )
 
 const (
-	// blockLen leaves room for the frames' headers, so that an encoded block fits in a buffer of 1 MiB.
-	blockLen = 1<<20 - 4<<10
-	// blocksAtOnce bounds the blocks of one file that have been cut and are in memory.
-	blocksAtOnce = 8
+	// blocksAtOnce bounds the blocks of one file that are being worked on, and those that have a buffer.
+	blocksAtOnce = 11
+	// mostUnhashed bounds those that wait for SHA-256 in place. With so many, it never waits for the other work, which in turn
+	// gives way whenever SHA-256 falls behind.
+	mostUnhashed = filemap.Kept / blockLen * 3 / 4
 )
-
-var blockBuffers pool.Of[[blockLen]byte]
-
-// block is some whole chunks of a file.
-type block struct {
-	buffer  *[blockLen]byte
-	data    []byte
-	chunks  []xet.Chunk
-	placed  chan struct{} // is closed once its chunks are in the file
-	working sync.WaitGroup
-}
-
-func (b *block) hashChunks() {
-	rest := b.data
-	for i, c := range b.chunks {
-		b.chunks[i].Hash, rest = xet.ChunkHash(rest[:c.Size]), rest[c.Size:]
-	}
-}
 
 // file is a file that is being uploaded.
 type file struct {
@@ -68,45 +51,90 @@ func (u *upload) read(ctx context.Context, content Content, base *Base, gotGoing
 		defer close(f.starts)
 		go u.tellStarts(ctx, f.starts)
 	}
-	var inMemory []*block
-	source, sum := cutter{data: content.Data}, sha256lanes.New()
-	defer source.close()
-	keepLast := func(n int) {
-		for ; len(inMemory) > n; inMemory = inMemory[1:] {
-			sum.Wait(len(inMemory) - 1)
-			inMemory[0].working.Wait()
-			blockBuffers.Put(inMemory[0].buffer)
-		}
-	}
-	for !source.isEmpty() && ctx.Err() == nil {
-		keepLast(blocksAtOnce - 1)
-		b, err := source.next()
-		if err != nil {
+	sum := sha256lanes.New()
+	work := func(b, before *block, load func() error) {
+		if err := cutInTurn(ctx, b, before, load, sum); err != nil {
 			u.fail(err)
-			break
 		}
-		before, waypoints := inMemory, sum.AddWithWaypoints(b.data)
-		inMemory = append(inMemory, b)
-		b.working.Go(func() {
-			b.hashChunks()
-			if len(before) > 0 {
-				<-before[len(before)-1].placed
-			}
-			f.waypoints = waypoints
-			runs := u.place(ctx, f, b)
-			if f.offset >= slotLen {
-				gotGoing()
-			}
-			close(b.placed)
-			encodeAll(runs)
-		})
+		close(b.cut)
+		if !filemap.Touch(b.hashChunks) {
+			u.fail(filemap.ErrUnreadable)
+		}
+		<-before.placed
+		var runs []*run
+		if ctx.Err() == nil {
+			f.waypoints = b.waypoints
+			runs = u.place(ctx, f, b)
+		}
+		if f.offset >= slotLen {
+			gotGoing()
+		}
+		close(b.placed)
+		encodeAll(runs)
 	}
-	keepLast(0)
+	var err error
+	if base == nil || base.InPlace == nil {
+		err = eachBlock(ctx, &copying{data: content.Data}, blocksAtOnce, work)
+	} else {
+		err = eachBlock(ctx, &viewing{file: base.InPlace, size: content.Size}, mostUnhashed, work)
+		err = cmp.Or(err, base.InPlace.Close())
+	}
+	if err != nil {
+		u.fail(err)
+	}
 	if ctx.Err() != nil {
 		return nil
 	}
 	f.Hash, f.SHA256 = f.tree.FileHash(), sum.Sum()
 	return f
+}
+
+// eachBlock starts work for each block, and keeps so many until they are hashed too. It returns once nothing needs their bytes.
+func eachBlock(ctx context.Context, from source, kept int, work func(b, before *block, load func() error)) error {
+	ready := make(chan struct{})
+	close(ready)
+	blocks := []*block{{cut: ready, placed: ready}}
+	keepLast := func(n int) {
+		for ; len(blocks) > n; blocks = blocks[1:] {
+			blocks[0].retire()
+			if len(blocks) > 1 {
+				<-blocks[1].cut // It has taken what this one has left.
+			}
+			if blocks[0].buffer != nil {
+				blockBuffers.Put(blocks[0].buffer)
+			}
+		}
+	}
+	defer keepLast(0)
+	for before := blocks[0]; !before.isLast && ctx.Err() == nil; before = blocks[len(blocks)-1] {
+		keepLast(kept - 1)
+		if len(blocks) >= blocksAtOnce {
+			blocks[len(blocks)-blocksAtOnce].working.Wait()
+		}
+		b, load, err := from.next()
+		if err != nil {
+			return err
+		}
+		b.cut, b.placed, blocks = make(chan struct{}), make(chan struct{}), append(blocks, b)
+		b.working.Go(func() { work(b, before, load) })
+	}
+	return nil
+}
+
+// cutInTurn cuts a block once the one before has been cut, and adds it to the sum.
+func cutInTurn(ctx context.Context, b, before *block, load func() error, sum *sha256lanes.Hash) error {
+	var marks []int
+	err := load()
+	if err == nil {
+		marks, err = b.findMarks()
+	}
+	<-before.cut
+	if err := cmp.Or(err, ctx.Err()); err != nil {
+		return err
+	}
+	b.cutAt(marks, before.left)
+	b.waypoints = sum.AddWithWaypoints(b.data)
+	return nil
 }
 
 // place adds a block's chunks to the file, and those that the hub lacks to its bundles. It returns the runs that

@@ -98,7 +98,7 @@ type shared struct {
 
 // A file takes a place among those that are read at once. A small one takes only a part, by the memory that it can need, so
 // many of them wait for the hub's answers together, and fill the lanes of SHA-256.
-const wholePlace, leastPlace = (blocksAtOnce + readAhead) * blockLen, blockLen / 2
+const wholePlace, leastPlace = blocksAtOnce * blockLen, blockLen / 2
 
 // readAll reads so many large contents at once, and hands each to done, which must see to its last bundle. It returns
 // once the hub has stored every bundle, or the upload has failed.

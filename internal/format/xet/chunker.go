@@ -113,7 +113,7 @@ const stripeLen = 4 << 10
 // cutStripes is like roll for two stripes, given the hash before each.
 func cutStripes(data *[2 * stripeLen]byte, first, second uint64) (cut int) {
 	for at := 0; ; at += groupLen {
-		if at, first, second = skipUncut(data, at, first, second, &shiftedGear, mayCutBelow); at == stripeLen {
+		if at, first, second = skipUncut(data, at, first, second); at == stripeLen {
 			return cut
 		}
 		var n int
@@ -140,9 +140,9 @@ var shiftedGear = func() (shifted [groupLen][256]uint64) {
 	return shifted
 }()
 
-// skipUncut rolls both stripes' hashes from an offset to the first group that may have a cut in either, or to the end.
+// skipUncutPlain rolls both stripes' hashes from an offset to the first group that may have a cut in either, or to the end.
 // The table and the bound are arguments, so that they stay in registers.
-func skipUncut(data *[2 * stripeLen]byte, from int, first, second uint64, table *[groupLen][256]uint64, bound uint64) (_ int, _, _ uint64) {
+func skipUncutPlain(data *[2 * stripeLen]byte, from int, first, second uint64, table *[groupLen][256]uint64, bound uint64) (_ int, _, _ uint64) {
 	at := uint(from)
 	for ; at <= stripeLen-groupLen; at += groupLen {
 		a, b := first<<groupLen, second<<groupLen

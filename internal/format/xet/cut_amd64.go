@@ -24,3 +24,18 @@ func lanesWithCut(data *[gearWindow + lanes*laneLen]byte) uint8 {
 
 //go:noescape
 func lanesWithCutAVX512(data *[gearWindow + lanes*laneLen]byte, tables *[8][256]byte) uint8
+
+var hasBMI2 = cpuid.CPU.Supports(cpuid.BMI2)
+
+// skipUncut takes 3.3 instructions a byte in assembly, and 4.6 as compiled.
+func skipUncut(data *[2 * stripeLen]byte, from int, first, second uint64) (_ int, _, _ uint64) {
+	if hasBMI2 {
+		from, first, second = skipUncutBMI2(data, from, first, second, &shiftedGear)
+	}
+	return skipUncutPlain(data, from, first, second, &shiftedGear, mayCutBelow)
+}
+
+// skipUncutBMI2 may also stop within the last 32 bytes of the stripes.
+//
+//go:noescape
+func skipUncutBMI2(data *[2 * stripeLen]byte, from int, first, second uint64, table *[groupLen][256]uint64) (at int, firstAt, secondAt uint64)

@@ -88,3 +88,70 @@ next:
 	MOVB      AX, ret+16(FP)
 	VZEROUPPER
 	RET
+
+// SI points to the next bytes of the first stripe, and DX to the tables. R12 has mayCutBelow, and R13 groupLen.
+
+#define BYTE_OF_EACH(at, i, a, b, stop) \
+	MOVBLZX (at+i)(SI), AX;                 \
+	MOVBLZX (const_stripeLen+at+i)(SI), BX; \
+	ADDQ    (2048*i)(DX)(AX*8), a;          \
+	ADDQ    (2048*i)(DX)(BX*8), b;          \
+	CMPQ    a, R12;                         \
+	JB      stop;                           \
+	CMPQ    b, R12;                         \
+	JB      stop
+
+// GROUP rolls both hashes from one pair of registers into the other, so that the old ones are still there if it stops.
+#define GROUP(at, first, second, a, b, stop) \
+	SHLXQ R13, first, a;             \
+	SHLXQ R13, second, b;            \
+	BYTE_OF_EACH(at, 0, a, b, stop); \
+	BYTE_OF_EACH(at, 1, a, b, stop); \
+	BYTE_OF_EACH(at, 2, a, b, stop); \
+	BYTE_OF_EACH(at, 3, a, b, stop)
+
+#define TWO_GROUPS(at, even, odd) GROUP(at, R8, R9, R10, R11, even); GROUP(at+4, R10, R11, R8, R9, odd)
+
+#define STOPS(at, even, odd) \
+odd:  MOVQ R10, R8; MOVQ R11, R9; ADDQ $4, SI; \
+even: ADDQ $(at), SI; JMP done
+
+TEXT ·skipUncutBMI2(SB), NOSPLIT, $0-64
+	MOVQ data+0(FP), DI
+	MOVQ from+8(FP), SI
+	MOVQ first+16(FP), R8
+	MOVQ second+24(FP), R9
+	MOVQ table+32(FP), DX
+	MOVQ $const_mayCutBelow, R12
+	MOVL $const_groupLen, R13
+	ADDQ DI, SI
+	LEAQ (const_stripeLen-32)(DI), CX
+	JMP  test
+
+	PCALIGN $32
+
+loop:
+	// These are the same places in the next pair of stripes.
+	PREFETCHT0 (2*const_stripeLen)(SI)
+	PREFETCHT0 (3*const_stripeLen)(SI)
+	TWO_GROUPS(0, at0, at4)
+	TWO_GROUPS(8, at8, at12)
+	TWO_GROUPS(16, at16, at20)
+	TWO_GROUPS(24, at24, at28)
+	ADDQ $32, SI
+
+test:
+	CMPQ SI, CX
+	JBE  loop
+
+done:
+	SUBQ DI, SI
+	MOVQ SI, at+40(FP)
+	MOVQ R8, firstAt+48(FP)
+	MOVQ R9, secondAt+56(FP)
+	RET
+
+	STOPS(0, at0, at4)
+	STOPS(8, at8, at12)
+	STOPS(16, at16, at20)
+	STOPS(24, at24, at28)
