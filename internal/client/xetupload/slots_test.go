@@ -3,10 +3,8 @@ package xetupload
 import (
 	"bytes"
 	"context"
-	"crypto/sha256"
 	"io"
 	"math/rand/v2"
-	"os"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -152,39 +150,5 @@ func TestSmallPatchesAreNotHeldBackByTheirNumber(t *testing.T) {
 	must.Get(Push(t.Context(), h, nil, contents))
 	if len(h.patched) != bundles {
 		t.Errorf("%d bundles were sent", len(h.patched))
-	}
-}
-
-// BenchmarkStep pushes a step of two large files to a hub that does no work. Its limit is BenchmarkSHA256.
-func BenchmarkStep(b *testing.B) {
-	rng, base := rand.New(rand.NewPCG(1, 1)), noise(1<<30)
-	saved := func(data []byte) *os.File {
-		f := must.Get(os.CreateTemp(b.TempDir(), ""))
-		b.Cleanup(func() { f.Close() })
-		must.Get(f.Write(data))
-		return f
-	}
-	bases, files := []*os.File{saved(base), saved(base)}, []*os.File{saved(trained(rng, 0, base)), saved(trained(rng, 0, base))}
-	b.SetBytes(int64(len(base)))
-	for b.Loop() {
-		var contents []Content
-		for i, f := range files {
-			step := stepOn(base, base)
-			step.Data = io.NewSectionReader(f, 0, step.Size)
-			step.Base().Read = func(_ string, into []byte, offset int64) error {
-				_, err := bases[i].ReadAt(into, offset)
-				return err
-			}
-			contents = append(contents, step)
-		}
-		must.Get(Push(b.Context(), &patchHub{fakeHub: newFakeHub()}, nil, contents))
-	}
-}
-
-func BenchmarkSHA256(b *testing.B) {
-	data := noise(blockLen)
-	b.SetBytes(blockLen)
-	for b.Loop() {
-		sha256.Sum256(data)
 	}
 }
