@@ -9,6 +9,7 @@ import (
 
 	"granary/internal/client/pull/spare"
 	"granary/internal/crc32c"
+	"granary/internal/filemap"
 	"granary/internal/format/recipe"
 	"granary/internal/linux"
 	"granary/internal/pool"
@@ -57,8 +58,8 @@ func (d *digest) add(block []byte) {
 		_ = linux.StartWriting(int(d.src.Fd()), d.written, d.at-d.written) // This only shortens the final sync, so a failure does not matter.
 		d.written = d.at
 	}
-	spare.Touch(func() { d.crc = crc32c.Update(d.crc, block) })
-	spare.Touch(func() { d.sum.Add(block) })
+	filemap.Touch(func() { d.crc = crc32c.Update(d.crc, block) })
+	filemap.Touch(func() { d.sum.Add(block) })
 	d.sum.Wait(mostAhead)
 	d.at += int64(len(block))
 	d.rooms[0], d.rooms[1] = d.rooms[1], d.rooms[0]

@@ -14,6 +14,7 @@ import (
 
 	"granary/internal/client/pull/spare"
 	"granary/internal/crc32c"
+	"granary/internal/filemap"
 	"granary/internal/linux"
 	"granary/internal/sha256lanes"
 )
@@ -90,7 +91,7 @@ func (s *Stretch) apply(ctx context.Context, next Blocks) error {
 			break
 		}
 		if data := mapped.Memory(at, at+int64(n)); data != nil {
-			spare.Touch(func() { s.hash(at, data, fill(data, cmp.Or(s.follows, mapped.Holds(at, at+int64(n))))) })
+			filemap.Touch(func() { s.hash(at, data, fill(data, cmp.Or(s.follows, mapped.Holds(at, at+int64(n))))) })
 		} else {
 			err = s.write(draft, at, n, fill)
 		}

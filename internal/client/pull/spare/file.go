@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"granary/internal/filemap"
 	"granary/internal/format/recipe"
 	"granary/internal/linux"
 )
@@ -108,7 +109,7 @@ func (f *File) Is(open *os.File) bool {
 }
 
 // Memory returns the file's own bytes [from, to), for reading and writing until the pull ends. It returns nil if they had not
-// been copied yet, or f is nil. They may be used only within Touch, or by package sha256lanes.
+// been copied yet, or f is nil. They may be used only within filemap.Touch, or by package sha256lanes.
 func (f *File) Memory(from, to int64) []byte {
 	if f == nil || to > f.copied {
 		return nil
@@ -144,7 +145,7 @@ func (f *File) Change(from, to int64, change func([]byte)) (finished bool) {
 		return !f.isClosed && f.writeBlank(from, to, change)
 	}
 	data := f.Memory(from, to)
-	return data != nil && Touch(func() { change(data) })
+	return data != nil && filemap.Touch(func() { change(data) })
 }
 
 func (f *File) close() {

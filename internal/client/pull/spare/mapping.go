@@ -3,11 +3,11 @@ package spare
 import (
 	"errors"
 	"os"
-	"runtime/debug"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
 
+	"granary/internal/filemap"
 	"granary/internal/linux"
 )
 
@@ -46,26 +46,11 @@ func Scan(f *os.File, from, to int64, use func([]byte)) error {
 			return err
 		}
 		_ = unix.Madvise(m.bytes, linux.PopulateRead) // This only spares page faults.
-		finished := Touch(func() { use(m.bytes) })
+		finished := filemap.Touch(func() { use(m.bytes) })
 		m.close()
 		if !finished {
 			return errCutShort
 		}
 	}
 	return nil
-}
-
-// Touch calls use, which may read and write the Memory of spares. If another program has cut such a file short, use ends there,
-// where the process would otherwise get SIGBUS. The file's SHA-256 then comes out wrong.
-func Touch(use func()) (finished bool) {
-	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
-	defer func() {
-		switch failure := recover(); failure.(type) {
-		case nil, interface{ Addr() uintptr }:
-		default:
-			panic(failure)
-		}
-	}()
-	use()
-	return true
 }
