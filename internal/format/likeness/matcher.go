@@ -183,7 +183,14 @@ func (w *walk) probes(places []int64, p pairing) []byte {
 	for i, at := range places {
 		stretches[i] = patch.Segment{Base: p.base, BaseOffset: min(max(at+p.shift, 0), w.sizeOf(p.base)-probeLen), Len: probeLen}
 	}
-	w.read(stretches, data)
+	size := w.sizeOf(p.base)
+	if w.Hub == nil || size > hubPage {
+		w.read(stretches, data)
+		return data
+	}
+	for i, s := range stretches { // One page serves all that is asked of such a file.
+		w.readAt(p.base, size, data[i*probeLen:][:probeLen], s.BaseOffset)
+	}
 	return data
 }
 

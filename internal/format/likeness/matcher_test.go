@@ -327,7 +327,7 @@ func TestTheHubReadsADatasetOfSmallFilesInFewCalls(t *testing.T) {
 	for range files {
 		hasPlan(recording(rng))
 	}
-	if d.calls.Load() > files/2 {
+	if d.calls.Load() > files/3 {
 		t.Errorf("%d files took %d reads", files, d.calls.Load())
 	}
 	missed := 0
