@@ -23,7 +23,7 @@ type loopCmd struct {
 	Change  checkpoint.Change `default:"step" enum:"small-step,step,trained,tuned,dense" help:"What each step changes: ${enum}."`
 	Steps   int               `default:"9" help:"Steps after the first version."`
 	Pause   time.Duration     `default:"2s" help:"The least time between two steps."`
-	Ways    []string          `default:"files,delta,memory" enum:"files,delta,memory" help:"How to ship them, each on a new cluster: ${enum}."`
+	Ways    []string          `default:"files,delta,memory,early" enum:"files,delta,memory,early" help:"How to ship them, each on a new cluster: ${enum}."`
 	Old     string            `placeholder:"BINARY" help:"The binary for the way by files, and for its cluster. Default: --binary."`
 	Servers int               `default:"3" help:"Servers, each with a follower of its own."`
 	Link    size              `default:"125MB" help:"As in bench step."`
@@ -60,7 +60,7 @@ func (c *loopCmd) Run(ctx context.Context, out *figures) error {
 		}
 	}
 	for _, way := range c.Ways {
-		for _, figure := range []string{"_trainer_pause_s", "_sent_s", "_server_pause_s", "_s"} {
+		for _, figure := range []string{"_trainer_pause_s", "_read_s", "_stored_s", "_checked_s", "_sent_s", "_server_pause_s", "_s"} {
 			set(way+figure, measured.median(way+figure))
 		}
 		set(way+"_worst_s", measured.quantile(way+"_s", 1))
@@ -68,6 +68,7 @@ func (c *loopCmd) Run(ctx context.Context, out *figures) error {
 	set("server_copies_x", measured.quantile("memory_copies_x", 1))
 	set("pause_over_scatter_x", measured.median("memory_server_pause_s")/measured.median("delta_server_pause_s"))
 	set("over_files_x", measured.median("memory_s")/measured.median("files_s"))
+	set("early_over_files_x", measured.median("early_s")/measured.median("files_s"))
 	set("over_delta_x", measured.median("memory_s")/measured.median("delta_s"))
 	return nil
 }
@@ -85,7 +86,10 @@ type loopRun struct {
 }
 
 // loopAnswer is what a process says when it has obeyed a command. Its times are seconds on a clock that all of them share.
-type loopAnswer struct{ Began, Paused, Ended, Peak float64 }
+type loopAnswer struct {
+	Began, Paused, Ended, Peak float64
+	Stages                     map[string]float64 // of a push from memory, from its start
+}
 
 func (r *loopRun) run(ctx context.Context, version *checkpoint.Checkpoint) error {
 	if err := r.start(ctx); err != nil {
@@ -185,8 +189,10 @@ func (r *loopRun) ship(ctx context.Context, step int, version *checkpoint.Checkp
 	last, began := slices.MaxFunc(taken, func(a, b loopAnswer) int { return cmp.Compare(a.Ended, b.Ended) }), sent[0].Began
 	fmt.Printf("%-6s %.3f s: the trainer paused for %.3f, and had sent it after %.3f. The last server paused for %.3f\n", r.way, note("_s", last.Ended-began),
 		note("_trainer_pause_s", sent[0].Paused-began), note("_sent_s", sent[0].Ended-began), note("_server_pause_s", last.Ended-last.Paused))
-	if r.way == "memory" {
-		fmt.Printf("%-6s A follower had %.3f copies at most\n", "", note("_copies_x", checked[0].Peak/float64(saved.Size())))
+	if sent[0].Stages != nil {
+		fmt.Printf("%-6s It was read after %.3f, stored after %.3f and checked after %.3f. A follower had %.3f copies at most\n", "",
+			note("_read_s", sent[0].Stages["read"]), note("_stored_s", sent[0].Stages["stored"]), note("_checked_s", sent[0].Stages["checked"]),
+			note("_copies_x", checked[0].Peak/float64(saved.Size())))
 	}
 	return nil
 }

@@ -4,6 +4,7 @@ The ways from the trainer's tensors to the servers' are:
   files    save, `granary push`, `granary pull --follow`, and load into the live tensors
   delta    indices and values through a bucket of the hub, with no commit and no checksum
   memory   the Python package
+  early    the same with early=True
 """
 
 import contextlib
@@ -50,12 +51,12 @@ class Trainer:
         return {}
 
     def ship(self, step):
-        """The trainer is paused until send yields, and could then go on training."""
+        """The trainer is paused until send yields, and could then go on training. It may yield the times of its stages next."""
         sending, began = self.send(int(step)), time.monotonic()
         next(sending)
         paused = time.monotonic()
-        next(sending, None)
-        return {"began": began, "paused": paused, "ended": time.monotonic()}
+        stages = next(sending, None)
+        return {"began": began, "paused": paused, "ended": time.monotonic(), "stages": stages}
 
     def send(self, step):
         raise NotImplementedError
@@ -143,10 +144,11 @@ class DeltaServer(Server):
 class MemoryTrainer(Trainer):
     def send(self, step):
         if step == 0:
-            self.publisher = at_exit.enter_context(granary.Publisher(REPO))
+            self.publisher = at_exit.enter_context(granary.Publisher(REPO, early=WAY == "early"))
         pending = self.publisher.publish(self.tensors, step)
         yield
         pending.result()
+        yield pending.seconds
 
 
 class MemoryServer(Server):
@@ -163,6 +165,9 @@ class MemoryServer(Server):
         kilobytes = {line.split(":")[0]: int(line.split()[1]) for line in (process / "status").read_text().splitlines() if line.endswith("kB")}
         (process / "clear_refs").write_text("5")
         return super().check(folder) | {"peak": 1024 * (kilobytes["VmHWM"] - kilobytes["RssFile"])}
+
+
+EarlyTrainer, EarlyServer = MemoryTrainer, MemoryServer
 
 
 def main():

@@ -11,7 +11,7 @@ import torch.distributed as dist
 from cluster import Cluster
 from steps import MIB, assert_same, committed, train, weights
 from torch.distributed.device_mesh import init_device_mesh
-from torch.distributed.tensor import Replicate, Shard, distribute_tensor
+from torch.distributed.tensor import DTensor, Replicate, Shard, distribute_tensor
 
 import granary
 
@@ -100,6 +100,34 @@ def the_ranks_go_on_together_after_one_has_failed(repo):
         assert errors == 1
 
 
+def ranks_at_odds_get_an_error_and_not_into_a_collective(repo):
+    mesh, is_odd = init_device_mesh("cpu", (4,)), dist.get_rank() == 2
+
+    def sharded(rows, *placements):
+        return spread(torch.ones(rows, 4), mesh, *placements or [Shard(0)])
+
+    def failing_after_one(*placements):
+        yield "a", sharded(8, *placements)
+        if is_odd:
+            raise granary.TensorError("no more tensors")
+        yield "b", sharded(8, *placements)
+
+    lopsided = DTensor.from_local(torch.ones(3 if is_odd else 2, 4), mesh, [Shard(0)], shape=torch.Size([8, 4]), stride=(4, 1))
+    with granary.Publisher(repo, group=dist.group.WORLD, timeout=60) as publisher:
+        for tensors, error in [
+            ({"a": sharded(16 if is_odd else 8)}, "same names, types and shapes"),
+            ({"a": sharded(16 if is_odd else 8, Shard(1))}, "same names, types and shapes"),
+            ({"a": sharded(8, Shard(1 if is_odd else 0))}, "shard them alike"),
+            ({"a": torch.ones(8, 4) if is_odd else sharded(8)}, "shard them alike"),
+            ({"a": lopsided}, r"rank 2 cannot have \[3, 4\]"),
+            (failing_after_one(), "no more tensors"),
+            (failing_after_one(Shard(1)), "no more tensors"),
+        ]:
+            with pytest.raises(granary.GranaryError, match=error):
+                publisher.publish(tensors).result()
+        check(repo, publisher.publish({"a": sharded(8)}), {"a": torch.ones(8, 4)})
+
+
 if __name__ == "__main__":
     dist.init_process_group("gloo")
     for scene in [
@@ -107,6 +135,7 @@ if __name__ == "__main__":
         any_placement_is_gathered_although_some_ranks_have_no_file,
         one_ranks_failure_reaches_all,
         the_ranks_go_on_together_after_one_has_failed,
+        ranks_at_odds_get_an_error_and_not_into_a_collective,
     ]:
         scene(sys.argv[1])
     dist.barrier()

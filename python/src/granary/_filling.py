@@ -61,12 +61,12 @@ class Filling:
 
     def _add(self, entry: Entry, tensor: torch.Tensor, lasts: bool) -> None:
         if isinstance(tensor, DTensor):
-            if self._exchange:
-                self._exchange.meet()
             if self._exchange and self._exchange.takes(tensor):
                 self._exchange.add(entry, tensor, lasts)
                 return
-            if not self._exchange and tensor.device_mesh.size() > 1:
+            if self._exchange:
+                self._exchange.meet((entry.name, tensor.dtype, entry.shape, tensor.placements))
+            elif tensor.device_mesh.size() > 1:
                 raise TensorError(f"{entry.name!r} is spread over several ranks: give the Publisher their group, and call it on each")
             tensor = tensor.full_tensor()
         if entry.file.owner == self._rank and entry.offset is None:

@@ -1,6 +1,7 @@
 """What the ranks of a group tell one another about a step. It goes through the group's store, so that a rank that has failed need not take part."""
 
 import contextlib
+import hashlib
 import uuid
 from datetime import timedelta
 
@@ -9,6 +10,7 @@ import torch.distributed as dist
 from ._errors import GranaryError, TensorError
 
 _ALL_HAVE_COME = "all have come"
+_MUST_AGREE = "the ranks must publish the same names, types and shapes, in the same order, and shard them alike"
 
 
 class Ranks:
@@ -19,24 +21,32 @@ class Ranks:
         self.run = names[0]  # differs between a job's attempts
         self._rank, self._store = group.rank(), group.get_group_store()
         self._size, self._timeout = group.size(), timeout
+        self._meetings = "", 0  # a step, and how many of its meetings this rank has had
 
     def agree(self, step: str, layout: str) -> None:
-        if self._store.compare_set(f"granary/{step}/layout", "", layout).decode() != layout:
-            raise TensorError("the ranks must publish the same names, types and shapes, in the same order")
+        """Follows a step's last tensor."""
+        self._call_off_meeting(step, _MUST_AGREE)
+        self._compare(f"granary/{step}/layout", layout)
 
-    def meet(self, step: str) -> None:
-        """Precedes a step's first collective, which would wait for a rank that has failed, and then take that one's next for its partner."""
-        key = f"granary/{step}/meeting"
-        if self._store.add(f"granary/{step}/come", 1) == self._size:
+    def meet(self, step: str, collective: object) -> None:
+        """Precedes each collective, which it describes.
+
+        That would wait for a rank that has failed, and then take that one's next for its partner. With other sizes, gloo would abort the process.
+        """
+        key = self._next_meeting(step)
+        self._compare(f"{key}/about", hashlib.sha256(repr(collective).encode()).hexdigest())
+        if self._store.add(f"{key}/come", 1) == self._size:
             self._store.compare_set(key, "", _ALL_HAVE_COME)
         with contextlib.suppress(dist.DistStoreError):
             self._store.wait([key], timedelta(seconds=self._timeout))
         if (outcome := self._store.compare_set(key, "", f"some rank has not come within {self._timeout:g} s").decode()) != _ALL_HAVE_COME:
             raise GranaryError(f"nothing was committed, since {outcome}")
+        self._meetings = step, self._meetings_had(step) + 1
 
     def report_failure(self, step: str, why: BaseException) -> None:
-        for key in "failure", "meeting":
-            self._store.compare_set(f"granary/{step}/{key}", "", f"rank {self._rank} failed: {str(why) or repr(why)}")
+        failure = f"rank {self._rank} failed: {str(why) or repr(why)}"
+        self._store.compare_set(f"granary/{step}/failure", "", failure)
+        self._call_off_meeting(step, failure)
 
     def report_skipping(self, step: str) -> None:
         """Precedes the failure of a rank that leaves a step out only to raise the error of the step before."""
@@ -53,5 +63,19 @@ class Ranks:
     def forget(self, step: str) -> None:
         """Follows the commit."""
         if self._rank == 0:
-            for key in "layout", "come", "meeting":
+            had = self._meetings_had(step)
+            for key in ["layout", f"meeting {had}", *(f"meeting {n}{part}" for n in range(had) for part in ["", "/about", "/come"])]:
                 self._store.delete_key(f"granary/{step}/{key}")
+
+    def _compare(self, key: str, own: str) -> None:
+        if self._store.compare_set(key, "", own).decode() != own:
+            raise TensorError(_MUST_AGREE)
+
+    def _meetings_had(self, step: str) -> int:
+        return self._meetings[1] if self._meetings[0] == step else 0
+
+    def _next_meeting(self, step: str) -> str:
+        return f"granary/{step}/meeting {self._meetings_had(step)}"
+
+    def _call_off_meeting(self, step: str, why: str) -> None:
+        self._store.compare_set(self._next_meeting(step), "", why)

@@ -3,15 +3,16 @@
 One exchange serves a file of each rank, so all links are busy at once, and each byte crosses once. `full_tensor` would send it to every rank.
 """
 
-import functools
 import math
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass
+from functools import cached_property
 
 import torch
 import torch.distributed as dist
 from torch.distributed.tensor import DTensor, Replicate, Shard
 
+from ._errors import TensorError
 from ._layout import Entry
 
 
@@ -21,19 +22,26 @@ class _Rows:
     holders: list[int]  # the rank that has each of the tensor's chunks
     own: torch.Tensor | None  # this rank's chunk, as bytes
 
+    @cached_property
+    def stride(self) -> int:
+        """Chunks are cut as torch.chunk does, so the last may be short or empty."""
+        rows = self.entry.shape[0]
+        return math.ceil(rows / len(self.holders)) * (self.entry.size // max(rows, 1))
+
+    def size_of(self, chunk: int) -> int:
+        return max(min(self.stride, self.entry.size - chunk * self.stride), 0)
+
     def chunks(self) -> Iterator[tuple[int, int, int]]:
-        """Yields each chunk's holder, offset and size. They are cut as torch.chunk does, so the last may be short or empty."""
-        rows, size = self.entry.shape[0], self.entry.size
-        each = math.ceil(rows / len(self.holders)) * (size // max(rows, 1))
+        """Yields each chunk's holder, offset and size."""
         for i, holder in enumerate(self.holders):
-            yield holder, i * each, max(min(each, size - i * each), 0)
+            yield holder, i * self.stride, self.size_of(i)
 
 
 class Exchange:
     """Every rank of the group makes the same calls."""
 
-    def __init__(self, group: dist.ProcessGroup, meet: Callable[[], None]) -> None:
-        self.meet = functools.cache(meet)  # with the other ranks, before the first collective
+    def __init__(self, group: dist.ProcessGroup, meet: Callable[[object], None]) -> None:
+        self.meet = meet  # with the other ranks, before each collective
         self._group, self._rank = group, group.rank()
         self._ranks = {rank: i for i, rank in enumerate(dist.get_process_group_ranks(group))}
         self._holders: dict[object, list[int] | None] = {}
@@ -59,7 +67,10 @@ class Exchange:
         self._device, own = tensor.device_mesh.device_type, None
         if self._rank in holders:
             own = tensor.to_local().to(self._device, entry.dtype, copy=not lasts).contiguous().view(-1).view(torch.uint8)
-        self._waiting.append(_Rows(entry, holders, own))
+        rows = _Rows(entry, holders, own)
+        if own is not None and own.numel() != rows.size_of(holders.index(self._rank)):
+            raise TensorError(f"{entry.name!r} has the shape {list(entry.shape)}, so rank {self._rank} cannot have {list(tensor.to_local().shape)} of it")
+        self._waiting.append(rows)
 
     def run(self) -> list[tuple[int, torch.Tensor]]:
         """Returns the bytes that are for this rank's files, with their addresses. The files must have ended."""
@@ -79,7 +90,8 @@ class Exchange:
                 sent[rows.entry.file.owner] += rows.own.numel()
                 parts.append(rows.own)
         counts = [sum(size for _, size in chunks) for chunks in coming]
-        received = torch.empty(sum(counts), dtype=torch.uint8, device=self._device)
-        dist.all_to_all_single(received, torch.cat(parts), counts, sent, group=self._group)
+        received, sending = torch.empty(sum(counts), dtype=torch.uint8, device=self._device), torch.cat(parts)
+        self.meet([(rows.entry.name, rows.entry.dtype, rows.entry.shape, rows.entry.file.owner, rows.holders) for rows in waiting])
+        dist.all_to_all_single(received, sending, counts, sent, group=self._group)
         in_order = [chunk for chunks in coming for chunk in chunks]
         return pieces + list(zip([address for address, _ in in_order], received.split([size for _, size in in_order]), strict=True))
