@@ -252,8 +252,11 @@ TEXT ·doubleAVX2(SB), NOSPLIT, $0-48
 
 // Packs eight bytes, whose marks are the low byte of AX.
 #define PACK(offset) \
-	MOVBLZX AX, DX; SHRL $8, AX; VMOVQ offset(SI), X0; VMOVQ (R8)(DX*8), X1; \
+	MOVBLZX AX, DX; SHRQ $8, AX; VMOVQ offset(SI), X0; VMOVQ (R8)(DX*8), X1; \
 	VPADDB X14, X0, X0; VPSHUFB X1, X0, X0; VMOVQ X0, (DI); POPCNTL DX, DX; ADDQ DX, DI
+
+// Takes the first value that AX marks. If there is none, it takes the byte after the group.
+#define PICK(i) TZCNTQ AX, DX; BLSRQ AX, AX; MOVBLZX (SI)(DX*1), DX; DECL DX; MOVB DX, i(DI)
 
 TEXT ·siftAVX2(SB), NOSPLIT, $0-48
 	MOVQ stream_base+0(FP), SI
@@ -266,17 +269,28 @@ TEXT ·siftAVX2(SB), NOSPLIT, $0-48
 	VPCMPEQB Y14, Y14, Y14
 	JMP test
 
+many:
+	PACK(0); PACK(8); PACK(16); PACK(24); PACK(32); PACK(40); PACK(48); PACK(56)
+	JMP next
+
 loop:
 	VPCMPEQB (SI), Y15, Y0
+	VPCMPEQB 32(SI), Y15, Y1
 	VPMOVMSKB Y0, AX
-	NOTL AX
-	MOVL AX, (BX)
-	PACK(0)
-	PACK(8)
-	PACK(16)
-	PACK(24)
-	ADDQ $32, SI
-	ADDQ $4, BX
+	VPMOVMSKB Y1, DX
+	SHLQ $32, DX
+	ORQ DX, AX
+	NOTQ AX
+	MOVQ AX, (BX)
+	POPCNTQ AX, R9
+	CMPQ R9, $4
+	JA many
+	PICK(0); PICK(1); PICK(2); PICK(3)
+	ADDQ R9, DI
+
+next:
+	ADDQ $64, SI
+	ADDQ $8, BX
 
 test:
 	CMPQ SI, CX
