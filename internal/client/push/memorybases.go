@@ -9,8 +9,10 @@ import (
 	"sync"
 
 	"granary/internal/client/xetupload"
+	"granary/internal/format/likeness"
 	"granary/internal/format/patch"
 	"granary/internal/format/pushed"
+	"granary/internal/format/safetensors"
 )
 
 // earlierVersion is some files that the hub has. Its methods are called concurrently.
@@ -44,20 +46,25 @@ func (heldVersion) release()                         {}
 func (m *InMemory) planAgainst(earlier earlierVersion) (plan patch.Plan, bases map[string]*InMemory) {
 	tensors, _ := m.tensors()
 	bases = map[string]*InMemory{}
-	for i, t := range tensors {
-		s := patch.Segment{Offset: t.From, Len: int(t.To - t.From), Kind: patch.KindOf(t.Dtype)}
-		if holder := earlier.holder(t.Name); holder != nil {
-			_, held := holder.tensors()
-			if old := held[t.Name]; old.Identity == t.Identity && old.To-old.From == t.To-t.From {
-				s.Base, s.BaseOffset, bases[holder.Path] = holder.Path, old.From, holder
-			}
+	plan = likeness.PairTensors(tensors, func(t safetensors.Tensor) (none patch.Segment) {
+		holder := earlier.holder(t.Name)
+		if holder == nil {
+			return none
 		}
-		if i == 0 && s.BaseOffset == s.Offset { // The headers are equally long, and probably the same.
-			plan = plan.Append(patch.Segment{Len: int(s.Offset), Kind: patch.Bytes, Base: s.Base})
+		_, held := holder.tensors()
+		old := held[t.Name]
+		if old.Identity != t.Identity {
+			return none
 		}
-		plan = plan.Append(s)
+		bases[holder.Path] = holder
+		return patch.Segment{Base: holder.Path, BaseOffset: old.From, Len: int(old.To - old.From)}
+	})
+	if len(plan) == 0 {
+		return nil, nil
+	} else if first := &plan[0]; first.Offset == tensors[0].From && first.BaseOffset == first.Offset {
+		*first = patch.Segment{Len: int(first.End()), Base: first.Base} // The headers are equally long, and probably the same.
 	}
-	return patch.Plan(plan.Within(0, int64(len(m.Bytes)))), bases
+	return withKinds(patch.Plan(plan.Within(0, int64(len(m.Bytes)))), tensors), bases
 }
 
 func (m *InMemory) view(from, to int64) ([]byte, error) {

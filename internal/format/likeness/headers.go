@@ -27,11 +27,7 @@ func (w *walk) byHeaders() (plan patch.Plan) {
 		return nil
 	}
 	w.listing.Do(w.listTensors)
-	for _, t := range tensors {
-		if old, ok := w.tensors[t.Identity]; ok && int64(old.Len) == t.To-t.From {
-			plan = plan.Append(pairing{old.Base, old.BaseOffset - t.From}.segment(t.From, t.To))
-		}
-	}
+	plan = PairTensors(tensors, func(t safetensors.Tensor) patch.Segment { return w.tensors[t.Identity] })
 	if weights := w.file.Size - tensors[0].From; int64(patch.Request(plan).Len()) < weights-weights/64 {
 		return nil
 	}
@@ -47,6 +43,17 @@ func (w *walk) byHeaders() (plan patch.Plan) {
 	w.read(theirs, base)
 	if _, unlike := compareProbes(places, w.probes(places, pairing{base: w.file.ID}), base); len(places)-len(unlike) < leastProbes*7/8 {
 		return nil
+	}
+	return plan
+}
+
+// PairTensors compares each tensor with the earlier one of its name, dtype and shape. namesake gives that one's Base, BaseOffset
+// and Len, or the zero segment. The plan leaves out the tensors that have none.
+func PairTensors(tensors []safetensors.Tensor, namesake func(safetensors.Tensor) patch.Segment) (plan patch.Plan) {
+	for _, t := range tensors {
+		if old := namesake(t); old.Base != "" && int64(old.Len) == t.To-t.From {
+			plan = plan.Append(pairing{old.Base, old.BaseOffset - t.From}.segment(t.From, t.To))
+		}
 	}
 	return plan
 }
