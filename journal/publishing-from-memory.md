@@ -34,6 +34,8 @@ The time to the commit is that of any push. The client's CPU goes to SHA-256 (27
 | A memory for each file, or one | Each mapping holds a descriptor in Python, and 600 of them near the usual limit. Growing one would move pinned pages | Two sparse memories of 1 TiB, mapped once |
 | Sharded tensors | `full_tensor`: with four ranks over gloo at 264 MB, a pause of 1.08 s, and 2.17 s to the commit | One all-to-all for each round of files: 0.21 and 0.72 s. Other placements still use `full_tensor` |
 | A rank fails after `publish` has returned | The others would wait for the hub's timeout. A collective from another thread would need a group of its own | A key in the group's store, which waiting ranks look at twice a second |
+| Ranks whose tensors differ, or whose generator raises late | With one meeting before a step's first collective, gloo aborted on unequal sizes, and a later collective waited for the rank that had left | A meeting in the store before each collective, with a digest of what it moves. A rank that fails or finishes calls off the next |
+| Finding the base of a tensor | The matcher of folders compares bytes, which a restarted trainer does not have until it knows what to download | By name, with the function that the hub uses on headers |
 | A restarted trainer | Sending in full moves as many bytes, and every follower then takes them too | Download the namesakes of its own tensors, by ranges. A run from scratch on an old branch wastes that once |
 | Ties in a generator | A reused buffer looks the same as a tie, and dropping it would lose a tensor | Only a collection's tensors are taken to be tied |
 

@@ -73,3 +73,4 @@ A rough build could map either version, queue 96 blocks, and give each file's SH
 
 No change gains by itself, and together they gain 14%. We left it. A mapped file can change under the coder or end in SIGBUS, and network file systems, where trainers save, often serve mappings slowly.
 I had expected a long queue with no copies to mend the machines that lose CPU to other tenants. One that lost 42% took 1.89 s as it is and 1.67 s mapped, which is about what it lost. So such a rank is held to its own limit.
+[It was built later](reading-in-place.md).

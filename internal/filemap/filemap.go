@@ -28,7 +28,8 @@ var ErrUnreadable = errors.New("a mapped file has been cut short, or its disk ha
 
 // File is a mapping of a whole file, for reading it about in order. It is safe for concurrent use.
 type File struct {
-	bytes []byte
+	bytes     []byte
+	releasing sync.WaitGroup
 
 	mu     sync.Mutex
 	recent []int64 // the starts of regions, the oldest first
@@ -56,22 +57,24 @@ func (f *File) View(from, to int64) ([]byte, error) {
 }
 
 func (f *File) keep(region int64) {
-	var old []byte
 	f.mu.Lock()
+	defer f.mu.Unlock()
 	if !slices.Contains(f.recent, region) {
 		f.recent = append(f.recent, region)
 	}
 	if len(f.recent) > keptRegions {
-		old, f.recent = f.bytes[f.recent[0]:min(f.recent[0]+regionLen, int64(len(f.bytes)))], f.recent[1:]
-	}
-	f.mu.Unlock()
-	if old != nil {
-		_ = unix.Madvise(old, unix.MADV_DONTNEED) // Whoever still has a view of them gets the pages back.
+		old := f.bytes[f.recent[0]:min(f.recent[0]+regionLen, int64(len(f.bytes)))]
+		f.recent = f.recent[1:]
+		// This takes milliseconds, in which the caller would hold up its neighbours. Whoever still has a view gets the pages back.
+		f.releasing.Go(func() { _ = unix.Madvise(old, unix.MADV_DONTNEED) })
 	}
 }
 
 // Close ends all views.
-func (f *File) Close() { _ = unix.Munmap(f.bytes) }
+func (f *File) Close() {
+	f.releasing.Wait()
+	_ = unix.Munmap(f.bytes) // It fails only for what was not mapped.
+}
 
 // Touch calls use, which may read and write mapped files. If such a file has been cut short, use ends there, where the
 // process would otherwise get SIGBUS.
