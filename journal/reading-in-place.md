@@ -44,7 +44,7 @@ Two files on eight cores are bound by the processor: 2.5 s/GB for two over eight
 | SHA-256, two streams on one core | 0.33 | 0.35 | |
 
 **The size of the pages decides what mapping gains.** On the Xeon, reading a GiB took 0.35 s from tmpfs and 0.18 s from ext4. Mapping and unmapping it took 0.20 s and 0.002 s, since ext4 had it in huge pages.
-Populating each block costs the same as faulting, and lets several wait for a disk at once.
+Populating each block costs the same as faulting, and lets several wait for a disk at once. From a cold disk, both ways took 1.9 to 2.9 s.
 
 ## What failed
 
