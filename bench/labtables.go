@@ -30,7 +30,7 @@ func (r labTables) printLayout() {
 	}
 	r.table("Beats", "A run's time is from its start until its last follower has switched. The counts run until the next beat begins.",
 		"Beat", "Beside", "Runs have committed: half, 90%, all", "Runs' times: half, 90%, all", "Over the limit", "The smallest: commit, time", "The largest",
-		"The state; until it is on the hosts", "New followers are current", "CPU s/GB: stagers, gateways, control", "Bundles from the base", "Hosts sent, MB")
+		"The state; until it is on the hosts", "New followers are current", "CPU s/GB: stagers, gateways, control", "Bundles from the base; the hosts", "Hosts sent, MB")
 }
 
 // times returns the seconds that each run took until its commit, and until its last follower had switched.
@@ -103,7 +103,8 @@ func (r labTables) printRow(e *record) {
 	const bundles = "granary_pushed_bundles_total"
 	counts := r.spent(e, hubRoles...).Metrics
 	r.row(name, beside, spread(commits), spread(ends), over, of(r.smallest()), of(r.runs[0]), state, joins.sorted(), strings.Join(cpu, ", "),
-		percent(counts.sum(bundles, `from="base"`)/counts.sum(bundles)), counts.sum("granary_shard_bytes_total", "get")/1e6)
+		percent(counts.sum(bundles, `from="base"`)/counts.sum(bundles))+"; "+percent(counts.sum("granary_pushed_cold_bundles_total")/counts.sum(bundles)),
+		counts.sum("granary_shard_bytes_total", "get")/1e6)
 }
 
 // caseOf names the row of the summary that a beat counts for.

@@ -38,9 +38,9 @@ var presets = map[string]map[string]any{
 	"small": {"size": "1.3GB", "files": "8", "steps": "8", "rest": "1s", "ranks": "4", "servers": "2", "controls": "3", "stagers": "4", "stager-cores": "1",
 		"gateways": "2", "hosts": "40"},
 	"large": {"size": "7GB", "files": "16", "steps": "30", "rest": "1s", "ranks": "4", "servers": "2", "controls": "5", "stagers": "5", "stager-cores": "3",
-		"gateways": "2", "hosts": "100", "dir": "/dev/shm", "faults": "5:missed,20-22:slow,25:paused"},
+		"gateways": "2", "hosts": "100", "dir": "/dev/shm", "faults": "5:missed,8-12:missed,20-22:slow,25:paused"},
 	"full": {"size": "140GB", "files": "40", "steps": "18", "rest": "5s", "ranks": "20", "servers": "20", "controls": "5", "stagers": "20",
-		"gateways": "6", "hosts": "600", "rough": "true", "faults": "5:missed,9:paused,11:busy,13:slow,15:leader,17:dead"},
+		"gateways": "6", "hosts": "600", "rough": "true", "faults": "5:missed,8-12:missed,9:paused,11:busy,13:slow,15:leader,17:dead"},
 
 	// Those of lab.
 	"lab small": {"size": "500MB", "files": "16", "state": "400MB", "ranks": "4", "savers": "2", "servers": "3", "controls": "3", "stagers": "4", "gateways": "2",

@@ -20,6 +20,9 @@ var ErrDeadlock = errors.New("too many requests that hold some are waiting for m
 // share one token.
 const maxWaiting = 8192
 
+// oldestTurn is how many of an owner's requests may pass older ones by their rank, before one goes by age.
+const oldestTurn = 7
+
 // Pool lends amounts of one resource to owners. Three rules keep one owner from making the others wait:
 //
 //   - An owner that is using some of the pool gets more only if at least as much as it would then use stays free. So
@@ -44,6 +47,7 @@ type queue struct {
 	owner      uint64
 	waiters    []*waiter
 	extensions int // the first this many waiters came from Extend
+	passed     int // how many have gone ahead of older ones since the last turn by age
 }
 
 type waiter struct {
@@ -70,16 +74,16 @@ func (p *Pool) Share() int64 { return p.size / 2 }
 
 // Acquire waits until the owner can have the amount, or ctx ends.
 func (p *Pool) Acquire(ctx context.Context, owner uint64, amount int64) error {
-	return p.AcquireLeaving(ctx, owner, amount, 0)
+	return p.AcquireRanked(ctx, owner, amount, nil)
 }
 
-// AcquireLeaving is Acquire that also waits until leave would stay free afterwards.
-func (p *Pool) AcquireLeaving(ctx context.Context, owner uint64, amount, leave int64) error {
-	return p.acquire(ctx, owner, &waiter{amount: amount, leave: leave}, false)
+// AcquireLeaving is AcquireRanked that also waits until leave would stay free afterwards.
+func (p *Pool) AcquireLeaving(ctx context.Context, owner uint64, amount, leave int64, rank *atomic.Int64) error {
+	return p.acquire(ctx, owner, &waiter{amount: amount, leave: leave, rank: rank}, false)
 }
 
 // AcquireRanked is Acquire for a request that lets those of its owner pass whose rank is lower at that moment. Ranks are not
-// negative. A nil rank is zero, as is that of any other request.
+// negative. A nil rank is zero, as is that of any other request. So that none starves, one turn in eight goes by age.
 func (p *Pool) AcquireRanked(ctx context.Context, owner uint64, amount int64, rank *atomic.Int64) error {
 	return p.acquire(ctx, owner, &waiter{amount: amount, rank: rank}, false)
 }
@@ -184,6 +188,11 @@ func (p *Pool) serve() {
 			continue
 		}
 		w := next.waiters[at]
+		if next.passed == oldestTurn {
+			next.passed = 0
+		} else if at > 0 {
+			next.passed++
+		}
 		p.free -= w.amount
 		p.inUse[next.owner] += w.amount
 		w.ended <- nil
@@ -222,7 +231,7 @@ func (p *Pool) firstThatFits(q *queue, least int64) int {
 	for i, w := range candidates {
 		if w.amount > room || w.amount+w.leave > p.free {
 			continue
-		} else if w.rank == nil {
+		} else if w.rank == nil || q.passed == oldestTurn {
 			return i
 		} else if rank := w.rank.Load(); rank < lowest {
 			first, lowest = i, rank

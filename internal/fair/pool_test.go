@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 )
@@ -108,6 +109,33 @@ func TestWaitingIsBoundedAndGivingUpLeavesNothing(t *testing.T) {
 		p.Release(bob, 1)
 		if p.free != 1 || len(p.inUse)+len(p.waiting) != 0 {
 			t.Errorf("left %+v", p)
+		}
+	})
+}
+
+func TestLowerRanksGoFirstButStarveNoOther(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p, served := NewPool(1), make(chan int64)
+		ask(t, p.Acquire, ann, 1)
+		for _, n := range slices.Concat([]int64{9, 9}, slices.Repeat([]int64{1}, 20)) {
+			var rank atomic.Int64
+			rank.Store(n)
+			go func() {
+				if p.AcquireRanked(t.Context(), ann, 1, &rank) == nil {
+					served <- n
+				}
+			}()
+			synctest.Wait()
+		}
+		var turns []int
+		for turn := range 22 {
+			p.Release(ann, 1)
+			if <-served == 9 {
+				turns = append(turns, turn)
+			}
+		}
+		if !slices.Equal(turns, []int{7, 15}) {
+			t.Errorf("the two oldest had the turns %v", turns)
 		}
 	})
 }

@@ -1,8 +1,8 @@
 // Package rightofway lets training steps pass bulk work, such as the save of an optimizer's state, for a node's cores and link.
 //
 // Bulk work pauses while a step is on the node. It does so only while the node has a backlog, so the hosts have work
-// meanwhile. Where steps never end, it pauses only while the cores are full, and even then keeps a quarter of the time.
-// See journal/steps-beside-a-state.md.
+// meanwhile. Uploads keep a quarter of the time. Where steps never end, bulk work pauses only while the cores are full.
+// See journal/steps-beside-a-state.md and journal/the-whole-lab.md.
 package rightofway
 
 import (
@@ -27,7 +27,11 @@ const (
 	stepsPart = 1500 * time.Millisecond
 	period    = 2 * time.Second
 	lull      = time.Second
-	lookEvery = 20 * time.Millisecond
+	// Steps have the node's link as well as its cores for mostOwed, and get back half of the time in which they leave it alone.
+	mostOwed = time.Minute
+	// longestStart is well within the leader's patience with a job.
+	longestStart = 20 * time.Second
+	lookEvery    = 20 * time.Millisecond
 	// linger covers the gaps between a step's bundles, and its SHA-256 check and commit after the last.
 	linger = 200 * time.Millisecond
 	// leastBacklog is what a node must hold for bulk to wait. With less the hosts would run dry, or the push is a small one.
@@ -40,8 +44,10 @@ type Way struct {
 	coresAreFull func() bool // called with mu locked
 
 	mu           sync.Mutex
-	passing      int       // the bundles of steps that the node is working on
-	began, ended time.Time // when the first since a lull came, and when the latest was done
+	passing      int           // the bundles of steps that the node is working on
+	began, ended time.Time     // when the first since a lull came, and when the latest was done
+	owed         time.Duration // see mostOwed
+	reckoned     time.Time     // up to when
 }
 
 // New returns a Way for a node that has backlog bytes of uploads.
@@ -56,6 +62,7 @@ func (w *Way) Take() (done func()) {
 	}
 	w.mu.Lock()
 	defer w.mu.Unlock()
+	w.reckon()
 	if w.passing == 0 && time.Since(w.ended) >= lull+linger {
 		w.began = time.Now()
 	}
@@ -63,24 +70,54 @@ func (w *Way) Take() (done func()) {
 	return func() {
 		w.mu.Lock()
 		defer w.mu.Unlock()
+		w.reckon()
 		w.passing, w.ended = w.passing-1, time.Now()
 	}
 }
 
-func (w *Way) holdsUp() bool {
-	return w != nil && w.isTaken() && w.backlog() > leastBacklog
+// reckon brings owed up to date. The caller has locked mu.
+func (w *Way) reckon() {
+	passed := time.Since(w.reckoned)
+	taken := passed
+	if w.passing == 0 {
+		taken = min(max(w.ended.Add(linger).Sub(w.reckoned), 0), passed)
+	}
+	w.owed, w.reckoned = max(min(w.owed+taken, mostOwed)-(passed-taken)/2, 0), time.Now()
 }
 
-func (w *Way) isTaken() bool {
+// hasLink reports whether a step is on the node, and steps have not had it for too long.
+func (w *Way) hasLink() bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.reckon()
+	return w.hasStep() && w.owed < mostOwed
+}
+
+func (w *Way) hasStep() bool { return w.passing > 0 || time.Since(w.ended) < linger }
+
+func (w *Way) holdsUp() bool {
+	return w != nil && w.isTaken(w.hasLink()) && w.backlog() > leastBacklog
+}
+
+func (w *Way) isTaken(withIdleCores bool) bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	switch {
-	case w.passing == 0 && time.Since(w.ended) >= linger:
+	case !w.hasStep():
 		return false
 	case time.Since(w.began) < stepsPart:
 		return true
 	}
-	return time.Duration(clock.Now().UnixNano())%period < stepsPart && w.coresAreFull()
+	return time.Duration(clock.Now().UnixNano())%period < stepsPart && (withIdleCores || w.coresAreFull())
+}
+
+// AwaitStart is Yield for work that cannot pause once it has begun, and so would all begin in the first gap. It waits for the end of the
+// step instead, but no longer than longestStart.
+func (w *Way) AwaitStart(ctx context.Context) {
+	for began := time.Now(); time.Since(began) < longestStart && w.hasLink() && w.backlog() > leastBacklog && clock.Sleep(ctx, lookEvery) == nil; {
+		yieldedSeconds.Add(lookEvery.Seconds())
+	}
+	w.Yield(ctx, nil)
 }
 
 // Yield returns once bulk work may go on, which is within three seconds, or ctx ends. Until then it keeps calling waiting,
@@ -96,7 +133,7 @@ func (w *Way) Yield(ctx context.Context, waiting func()) {
 
 // YieldCores is Yield for work that only computes, which waits whatever the backlog.
 func (w *Way) YieldCores(ctx context.Context) {
-	for w != nil && w.isTaken() && clock.Sleep(ctx, lookEvery) == nil {
+	for w != nil && w.isTaken(false) && clock.Sleep(ctx, lookEvery) == nil {
 	}
 }
 

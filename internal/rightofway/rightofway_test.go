@@ -73,12 +73,50 @@ func TestStepsThatNeverEndLeaveIdleCoresToBulk(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r := busy(false)
 		defer r.Take()()
-		time.Sleep(stepsPart)
+		time.Sleep(mostOwed)
 		for range 100 {
 			if r.holdsUp() {
 				t.Fatal("bulk waits")
 			}
 			time.Sleep(period / 50)
+		}
+	})
+}
+
+func TestPlacementsWaitOutALongStepOnIdleCoresOnEveryBeat(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const step = 15 * time.Second
+		r := busy(false)
+		for beat := range 20 {
+			began := time.Now()
+			time.AfterFunc(step, r.Take())
+			r.AwaitStart(t.Context())
+			if waited := time.Since(began); waited < step || waited > step+2*linger {
+				t.Fatalf("in beat %d, a placement waited %v", beat, waited)
+			}
+			time.Sleep(3 * step)
+		}
+	})
+}
+
+func TestStepsThatHardlyEndLeavePlacementsHalfOfTheTime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r, held := busy(false), time.Duration(0)
+		for range 120 {
+			began := time.Now()
+			time.AfterFunc(28*time.Second, r.Take())
+			for time.Since(began) < 30*time.Second {
+				waiting := time.Now()
+				r.AwaitStart(t.Context())
+				if time.Since(waiting) > longestStart+period {
+					t.Fatalf("a placement waited %v", time.Since(waiting))
+				}
+				held += time.Since(waiting)
+				time.Sleep(100 * time.Millisecond)
+			}
+		}
+		if held > time.Hour/2 {
+			t.Errorf("placements were held up for %v in an hour", held)
 		}
 	})
 }

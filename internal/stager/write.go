@@ -61,7 +61,7 @@ func (s *Stager) run(ctx context.Context, job leaderapi.Job, running *runningJob
 	if s.canWaitForSteps(job) {
 		s.receiver.AwaitLull(ctx)
 	} else if isBulk(job) {
-		s.way.Yield(ctx, nil) // A pause any later would make its hosts look slow.
+		s.way.AwaitStart(ctx) // A pause any later would make its hosts look slow.
 	}
 	memory := min(job.Memory, s.roomSize)
 	if err := s.room.Acquire(ctx, memory); err != nil {

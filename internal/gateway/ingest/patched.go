@@ -7,6 +7,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/hex"
+	"errors"
 	"sync"
 	"time"
 
@@ -50,6 +51,8 @@ func (s *Store) PutPatched(ctx context.Context, to upload.Target, hash xet.Hash,
 		return nil
 	case ctx.Err() != nil:
 		return ctx.Err()
+	case errors.Is(err, patchplan.ErrBacklog):
+		return err
 	case err != nil:
 		return invalid("no stager has stored the patch in time")
 	}

@@ -3,6 +3,7 @@ package memory
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 
 	"granary/internal/fair"
 )
@@ -16,6 +17,9 @@ type Budget struct {
 	*fair.Pool
 	spare, small *fair.Pool
 	mostSmall    int64 // the most that one request may have of small, so that some is left for another
+
+	// byRepo is what the requests of each repository have reserved: see ForRepo. Two that share an entry count as one.
+	byRepo [1024]atomic.Int64
 
 	mu      sync.Mutex
 	growing map[uint64]growth // each user's one request that has reserved less than it may need; see mayReserveOnly
@@ -40,13 +44,14 @@ type claim struct {
 	amount int64
 	held   *fair.Holding // set if the request has a reservation already, in any pool
 	leave  int64         // what a first reservation must leave free
+	rank   *atomic.Int64 // and its rank among its user's
 }
 
 func (c claim) acquire(ctx context.Context) error {
 	if c.held != nil {
 		return c.pool.Extend(ctx, c.user, c.amount, *c.held)
 	}
-	return c.pool.AcquireLeaving(ctx, c.user, c.amount, c.leave)
+	return c.pool.AcquireLeaving(ctx, c.user, c.amount, c.leave, c.rank)
 }
 
 // either acquires whichever claim has room first, and returns it. If both have room now, that is the first.

@@ -21,6 +21,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -63,9 +64,10 @@ type Account struct {
 	mu             sync.Mutex
 	user           uint64
 	used, reserved int64
-	pool           *fair.Pool // the pool that the reservation came from
-	growing        bool       // it may need more than it has reserved; see Budget.mayReserveOnly
-	bulk           bool       // see MarkBulk
+	ofRepo         *atomic.Int64 // see ForRepo
+	pool           *fair.Pool    // the pool that the reservation came from
+	growing        bool          // it may need more than it has reserved; see Budget.mayReserveOnly
+	bulk           bool          // see MarkBulk
 	closed         bool
 	repeatable     bool
 	outgrown       int64 // what a repeatable request needed and could not have at once
@@ -110,6 +112,17 @@ func Identify[ID ~uint64](ctx context.Context, user ID) {
 	_ = with(ctx, func(a *Account) error {
 		if a.reserved == 0 && !a.growing {
 			a.user = uint64(user)
+		}
+		return nil
+	})
+}
+
+// ForRepo shares the user's memory between repositories: of the requests that call it, those go first whose repository has reserved
+// least. So a small run's step does not queue behind a large one's. Call it before the first reservation.
+func ForRepo[ID ~uint64](ctx context.Context, repo ID) {
+	_ = with(ctx, func(a *Account) error {
+		if a.reserved == 0 {
+			a.ofRepo = &a.budget.byRepo[uint64(repo)%uint64(len(a.budget.byRepo))]
 		}
 		return nil
 	})
@@ -259,8 +272,7 @@ func (a *Account) reserve(ctx context.Context, total, room int64) error {
 		a.shrink(0)
 		a.pool = got.pool
 	}
-	a.reserved += got.amount
-	reservedBytes.Add(float64(got.amount))
+	a.count(got.amount)
 	a.shrink(total)
 	return nil
 }
@@ -289,7 +301,7 @@ func (a *Account) acquire(ctx context.Context, total, room int64) (claim, error)
 func (a *Account) claim(pool *fair.Pool, total int64) claim {
 	switch {
 	case a.reserved == 0:
-		return claim{pool: pool, user: a.user, amount: total, leave: a.leaves(pool)}
+		return claim{pool: pool, user: a.user, amount: total, leave: a.leaves(pool), rank: a.ofRepo}
 	case pool != a.pool:
 		return claim{pool: pool, user: a.user, amount: total, held: &fair.Holding{}}
 	}
@@ -304,8 +316,16 @@ func (a *Account) shrink(total int64) {
 	}
 	if spare := a.reserved - total; spare > 0 {
 		a.pool.Release(a.user, spare)
-		reservedBytes.Sub(float64(spare))
-		a.reserved = total
+		a.count(-spare)
+	}
+}
+
+// count notes that the reservation has grown by n.
+func (a *Account) count(n int64) {
+	a.reserved += n
+	reservedBytes.Add(float64(n))
+	if a.ofRepo != nil {
+		a.ofRepo.Add(n)
 	}
 }
 

@@ -247,3 +247,39 @@ func TestAChangeThatOutgrowsTheSmallPoolWaitsAsLongAsANewOne(t *testing.T) {
 		})
 	}
 }
+
+func TestASmallRunPassesTheQueueOfItsUsersLargeOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const large, small = uint64(1), uint64(2)
+		budget, served, answer := NewBudget(200*mib), make(chan uint64, 301), make(chan struct{})
+		send := func(repo uint64) {
+			go func() {
+				ctx, a := open(t, budget, 1)
+				defer a.Close()
+				ForRepo(ctx, repo)
+				must.Do(Begin(ctx, mib))
+				served <- repo
+				<-answer
+			}()
+			synctest.Wait()
+		}
+		for range 300 {
+			send(large)
+		}
+		send(small)
+		for len(served) > 0 {
+			if <-served == small {
+				t.Fatal("there was no queue")
+			}
+		}
+		answer <- struct{}{}
+		if <-served != small {
+			t.Error("the large run went first")
+		}
+		close(answer)
+		synctest.Wait()
+		if left := budget.byRepo[large].Load(); left != 0 {
+			t.Errorf("%d bytes still count for the large run", left)
+		}
+	})
+}

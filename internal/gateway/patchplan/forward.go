@@ -39,7 +39,7 @@ type Pushed struct {
 	Bases map[string]files.Located
 }
 
-// Forward has the bundle stored as a patch. If it returns no generation, the caller stages the bundle plain. It fails only if time runs out.
+// Forward has the bundle stored as a patch. If it returns no generation, the caller stages the bundle plain. It fails only if time runs out, or with ErrBacklog.
 func (p *Planner) Forward(ctx context.Context, to upload.Target, b Pushed) (none recode.Stored, _ error) {
 	if p.isOff() || patch.Request(b.Plan).Len() < leastForwarded {
 		return none, nil
@@ -52,7 +52,9 @@ func (p *Planner) Forward(ctx context.Context, to upload.Target, b Pushed) (none
 	ctx, cancel := context.WithTimeout(ctx, forwardWithin)
 	defer cancel()
 	stored, err := p.sendToHolders(ctx, to, b)
-	if err != nil && !errors.Is(ctx.Err(), context.Canceled) {
+	if errors.Is(err, ErrBacklog) {
+		return none, err
+	} else if err != nil && !errors.Is(ctx.Err(), context.Canceled) {
 		slog.Warn("a bundle that came as patches is staged plain", "bundle", b.Hash.String(), "error", err)
 	}
 	if err == nil {

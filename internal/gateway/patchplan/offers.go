@@ -8,6 +8,7 @@ package patchplan
 // equally busy stagers repeat nothing. One that lacks the base is made to fetch it only when no other is getting on.
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -35,7 +36,13 @@ const (
 	// A stager that answers probes has so many times the patience. It may be waiting for hosts, as any other would.
 	timesIfAwake = 3
 	judgeEvery   = 50 * time.Millisecond
+	// queuedFor leaves a bundle that is taken just in time a few seconds of forwardWithin.
+	queuedFor = forwardWithin - 5*time.Second
 )
+
+// ErrBacklog means that a bundle has waited long for stagers that are all getting on with others. Its client should send it again. To stage it
+// plain would cost them several times as much, just when they are behind.
+var ErrBacklog = errors.New("the stagers have a backlog of training steps")
 
 // stage is how far a stager has come with an offer.
 type stage uint8
@@ -106,7 +113,7 @@ type placing struct {
 
 	untried, lacking []remote.Member // the best first
 	open             []*offer
-	hasBegun         bool
+	began            time.Time // when the first offer was made
 	leaderAwayAt     time.Time
 	failure          error
 	result           *recode.Stored
@@ -117,6 +124,11 @@ func (p *placing) Done() bool { return p.result != nil }
 func (p *placing) Judge() error {
 	if p.leaderDelay() > leaderIsAway {
 		p.leaderAwayAt = time.Now()
+	}
+	// One queue alone may be that of a slow stager, which no push must wait for.
+	if len(p.open) >= kept.HolderCount && time.Since(p.began) > queuedFor &&
+		!slices.ContainsFunc(p.open, func(o *offer) bool { return o.stage != queued || !p.isAlive(o) }) {
+		return ErrBacklog
 	}
 	return nil
 }
@@ -140,7 +152,7 @@ func (p *placing) Plan(context.Context) error {
 	switch {
 	case moving >= kept.HolderCount:
 	case len(p.untried) > 0 && moving == 0:
-		p.offerTo(&p.untried, terms{ifHeld: true, mayPass: !p.hasBegun})
+		p.offerTo(&p.untried, terms{ifHeld: true, mayPass: p.began.IsZero()})
 	case len(p.untried) > 0 && taken == 0:
 		p.offerTo(&p.untried, terms{ifHeld: true, ifBelow: toMove})
 	case len(p.untried) > 0:
@@ -161,7 +173,7 @@ func (p *placing) offerTo(stagers *[]remote.Member, t terms) {
 	i := max(slices.IndexFunc(*stagers, func(m remote.Member) bool { return !p.signsOf(m.Name).isSilent }), 0)
 	o := &offer{to: (*stagers)[i], terms: t, since: time.Now(), verdict: make(chan bool, 1)}
 	*stagers, p.open = slices.Delete(*stagers, i, i+1), append(p.open, o)
-	p.hasBegun = true
+	p.began = cmp.Or(p.began, o.since)
 	p.start(o)
 }
 

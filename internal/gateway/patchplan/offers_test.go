@@ -222,3 +222,34 @@ func is(b bool) float64 {
 	}
 	return 0
 }
+
+func TestABundleThatWaitsAtTwoWorkingStagersIsSentAgainAndNotStagedPlain(t *testing.T) {
+	for name, c := range map[string]struct {
+		queued, working int
+		want            error
+	}{
+		"both holders are behind": {2, 2, ErrBacklog},
+		"one may just be slow":    {1, 1, context.DeadlineExceeded},
+		"neither gets on":         {2, 0, context.DeadlineExceeded},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			events := make(chan news, 64)
+			p := &placing{experience: newExperience(), leaderDelay: func() time.Duration { return time.Millisecond }, untried: make([]remote.Member, c.queued)}
+			for i := range p.untried {
+				p.untried[i].Name = fmt.Sprint(i)
+			}
+			p.signsOf = func(name string) (s stagerSigns) {
+				if name < fmt.Sprint(c.working) {
+					s.progressed = time.Now()
+				}
+				return s
+			}
+			p.start = func(o *offer) { events <- news{of: o, note: recode.Queued} }
+			ctx, cancel := context.WithTimeout(t.Context(), forwardWithin)
+			defer cancel()
+			if err := hedge.Run(ctx, p, events, judgeEvery); !errors.Is(err, c.want) {
+				t.Errorf("%s: got %v", name, err)
+			}
+		})
+	}
+}

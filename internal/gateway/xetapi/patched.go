@@ -24,6 +24,7 @@ func (s *Server) putPatched(w http.ResponseWriter, r *http.Request, g grant) err
 		return err
 	}
 	memory.MarkBulk(r.Context())
+	memory.ForRepo(r.Context(), g.Caller.Repo)
 	const least = 256 << 10 // bounds how many bundles a user has under way, however short their patches are
 	size := max(r.ContentLength, least)
 	if !s.cluster.Has(catalog.PatchesHaveReceipts) {

@@ -78,3 +78,24 @@ func TestANeighboursEdgeIsNotMostOfIt(t *testing.T) {
 		t.Error("the shelf is wrong about what it has")
 	}
 }
+
+func TestLivePacksOutlastBasesAndOldOnesGoFirst(t *testing.T) {
+	const base, oldPack, livePack, state, beat = 1, 2, 3, 4, 5 * time.Minute
+	p, now := newPolicy(), time.Now()
+	p.want(p.add(base, now), now, true)
+	p.renew(p.add(oldPack, now), now)
+	p.renew(p.add(livePack, now), now.Add(beat))
+	p.want(p.copies[base], now.Add(beat), true)
+	now = now.Add(2 * beat)
+	p.add(state, now)
+	for _, want := range []uint64{oldPack, state, base, livePack} {
+		if e, _ := p.victim(now, false, false); e != nil != (want == oldPack || want == state) {
+			t.Errorf("with generation %d next, a fill would evict %+v", want, e)
+		}
+		e, _ := p.victim(now, true, false)
+		if e.gen != want {
+			t.Fatalf("generation %d goes before %d", e.gen, want)
+		}
+		p.remove(e)
+	}
+}

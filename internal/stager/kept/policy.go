@@ -25,12 +25,15 @@ const staleAfter = 6 * time.Hour
 //     are stale, and the packs that runs have left behind.
 //  4. Unproven copies, the oldest first. During a surge the newest large ones go first, so that the surge's own bundles
 //     flush out neither the first versions of models that came before it, nor the packs that the next steps will read.
+//     Live packs are left out.
 //  5. Proven copies that have been displaced before, so that a surge which comes and goes always takes the same
 //     ones.
 //  6. The other proven copies, the least recently wanted first.
 //  7. The bases of patches, likewise.
+//  8. Live packs, which are those that the latest steps have made or read. One is a fraction of a base's size, and without it
+//     a dozen bundles would wait for the hosts.
 //
-// Reading a copy does not change its rank, so pulls have no effect. Only an upload can evict the last three kinds. If
+// Reading a copy does not change its rank, so pulls have no effect. Only an upload can evict the last four kinds. If
 // filling another copy could, then training runs that push in turn, and do not all fit, would each evict the next
 // one's checkpoint. For the same reason no extra copy is filled in place of one that steps lean on.
 type policy struct {
@@ -41,6 +44,7 @@ type policy struct {
 	extras, idleExtras                       list.List                        // the extra copies that steps have leaned on, and the others
 	large                                    int64                            // the least size of a copy that is taken for part of a bulk upload
 	basesSize                                int64                            // of the copies in bases
+	beat                                     time.Duration                    // about the longest time that has lately passed between a run's steps
 	displaced                                *simplelru.LRU[uint64, struct{}] // the generations whose copies were last evicted
 }
 
@@ -72,6 +76,10 @@ func (p *policy) add(gen uint64, now time.Time) *entry {
 
 // want notes that a push has built on a copy, which makes it proven.
 func (p *policy) want(e *entry, now time.Time, asBase bool) {
+	const withinAStep = time.Second
+	if since := now.Sub(e.used); asBase && e.queue == &p.bases && since > withinAStep {
+		p.beat = max(since, p.beat-p.beat/16)
+	}
 	switch {
 	case asBase || e.queue == &p.bases:
 		p.move(e, &p.bases, now)
@@ -141,14 +149,24 @@ func (p *policy) victim(now time.Time, forUpload, surge bool) (*entry, Pages) {
 	} else if extra := oldest(&p.extras); extra != nil {
 		return extra, AllPages
 	}
-	unproven, returned, proven := oldest(&p.unproven), oldest(&p.returned), oldest(&p.proven)
+	unproven := p.oldestButLivePacks(now)
 	if unproven == nil && forUpload {
-		return cmp.Or(returned, proven, oldest(&p.bases)), AllPages
+		return cmp.Or(oldest(&p.returned), oldest(&p.proven), oldest(&p.bases), oldest(&p.unproven)), AllPages
 	}
 	if unproven != nil && surge && now.Sub(unproven.used) <= staleAfter {
 		return cmp.Or(p.newestLarge(), unproven), AllPages
 	}
 	return unproven, AllPages
+}
+
+// oldestButLivePacks returns the oldest unproven copy that the next steps will not read, or nil. A pack that has missed a step has been left behind.
+func (p *policy) oldestButLivePacks(now time.Time) *entry {
+	for at := p.unproven.Front(); at != nil; at = at.Next() {
+		if e := at.Value.(*entry); !e.isForSteps || now.Sub(e.used) >= p.beat+p.beat/2 {
+			return e
+		}
+	}
+	return nil
 }
 
 // unused is victim, for what no run will miss. forExtras includes the unproven copies that are worth less than an extra one.

@@ -97,7 +97,7 @@ func (s *Shelf) Keeps(gen uint64) bool { return s.keeps(gen) }
 func (s *Shelf) Retain(gen uint64) { s.retained.Add(gen, struct{}{}) }
 
 // Renew says that a patch has read a copy. One that is unproven stays so, and counts as new. So a run's latest packs outlast its old ones,
-// and all give way to a base.
+// which give way to a base.
 func (s *Shelf) Renew(gen uint64) {
 	s.Retain(gen)
 	s.mu.Lock()

@@ -8,6 +8,8 @@ import (
 	"math"
 	"net/http"
 
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/sync/semaphore"
 
 	"granary/internal/bundleread"
@@ -23,6 +25,9 @@ const (
 	// other owners, however many such patches there are.
 	coldOwner = math.MaxUint64
 )
+
+var coldBundles = promauto.NewCounter(prometheus.CounterOpts{Name: "granary_pushed_cold_bundles_total",
+	Help: "Pushed bundles that have waited for hosts, because no stager had their base or one of their packs."})
 
 var errTooManyCold = errors.New("too many patches are waiting for hosts")
 
@@ -53,15 +58,32 @@ func (q requests) admit(next http.Handler) http.Handler {
 	})
 }
 
+// expectCold waits until an offer whose base no stager holds may wait for hosts. It has no body yet, so any number can wait here,
+// where warmThenCold would have to leave them plain.
+func (q requests) expectCold(ctx context.Context, a *arrival, waiting func()) (end func(), _ error) {
+	size := min(a.bodyLen, q.size/2)
+	if !q.cold.TryAcquire(size) {
+		waiting()
+		if err := q.cold.Acquire(ctx, size); err != nil {
+			return nil, err
+		}
+	}
+	a.mayWaitForHosts = true
+	return func() { q.cold.Release(size) }, nil
+}
+
 // warmThenCold calls code with the user as the owner, and lets it ask no host. If it must, it is called again with coldOwner.
 func (q requests) warmThenCold(ctx context.Context, a *arrival, code func(ctx context.Context, owner uint64) error) error {
 	if err := code(bundleread.WithoutHosts(ctx), uint64(a.User.Share())); !errors.Is(err, bundleread.ErrOnlyOnHosts) {
 		return err
 	}
-	if !q.cold.TryAcquire(a.bodyLen) {
-		return errTooManyCold
+	if !a.mayWaitForHosts {
+		if !q.cold.TryAcquire(a.bodyLen) {
+			return errTooManyCold
+		}
+		defer q.cold.Release(a.bodyLen)
 	}
-	defer q.cold.Release(a.bodyLen)
+	coldBundles.Inc()
 	return code(ctx, coldOwner)
 }
 

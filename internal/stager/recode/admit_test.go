@@ -9,10 +9,12 @@ import (
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"granary/internal/bundleread"
 	"granary/internal/catalog"
 	"granary/internal/format/pack"
+	"granary/internal/must"
 	"granary/internal/upload"
 )
 
@@ -62,6 +64,32 @@ func TestPatchesThatWaitForHostsLeaveRoomForAWarmOne(t *testing.T) {
 		synctest.Wait()
 		if err := r.taskFor(2).spreader(ctx, src)(8, 10<<20, func(pack.Source, int) error { return nil }); err != nil || refused.Load() != 10 {
 			t.Errorf("the warm patch ended with %v, and %d cold ones were refused", err, refused.Load())
+		}
+	})
+}
+
+func TestOffersThatAreKnownToBeColdWaitAndAreNotRefused(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		q := newRequests(0)
+		var queued, stored atomic.Int64
+		for range 100 {
+			go func() {
+				a := &arrival{bodyLen: leastForRequests / 40}
+				end := must.Get(q.expectCold(t.Context(), a, func() { queued.Add(1) }))
+				defer end()
+				must.Do(q.warmThenCold(t.Context(), a, func(_ context.Context, owner uint64) error {
+					if owner != coldOwner {
+						return bundleread.ErrOnlyOnHosts
+					}
+					time.Sleep(time.Second)
+					stored.Add(1)
+					return nil
+				}))
+			}()
+		}
+		time.Sleep(5*time.Second + time.Millisecond)
+		if queued.Load() != 80 || stored.Load() != 100 {
+			t.Errorf("%d were queued, and %d stored", queued.Load(), stored.Load())
 		}
 	})
 }

@@ -64,6 +64,8 @@ type arrival struct {
 	coded     func()
 	moreUntil time.Time
 	memory    int64 // what it holds of the requests'
+	// mayWaitForHosts says that it is counted among the cold requests already.
+	mayWaitForHosts bool
 }
 
 // isOpen reports whether the gateway may still give the bundle to another stager.
@@ -85,13 +87,21 @@ func (r *Receiver) registerStore(mux *http.ServeMux, way *rightofway.Way) {
 		} else if in.MayPass && r.holdings.wasMadeElsewhere(in.BundlePlan) {
 			return Stored{Passed: true}, nil
 		}
-		coded, err := r.backlog.enter(ctx, in.IfBelow, func() { offer.Say(Queued) })
+		sayQueued := func() { offer.Say(Queued) }
+		coded, err := r.backlog.enter(ctx, in.IfBelow, sayQueued)
 		if err != nil {
 			return out, err
 		}
 		defer coded()
 		defer way.Take()()
 		a := &arrival{Sent: in.Sent, bodyLen: in.BodyLen, offer: offer, coded: coded, moreUntil: time.Now().Add(in.MoreFor)}
+		if in.IfHeld == 0 {
+			end, err := r.requests.expectCold(ctx, a, sayQueued)
+			if err != nil {
+				return out, err
+			}
+			defer end()
+		}
 		out.Ref, err = r.receive(piece.ForUser(ctx), a)
 		r.requests.all.Release(a.memory)
 		if out.Ref.Gen != 0 {
