@@ -77,7 +77,7 @@ func (p *policy) add(gen uint64, now time.Time) *entry {
 // want notes that a push has built on a copy, which makes it proven.
 func (p *policy) want(e *entry, now time.Time, asBase bool) {
 	const withinAStep = time.Second
-	if since := now.Sub(e.used); asBase && e.queue == &p.bases && since > withinAStep {
+	if since := now.Sub(e.used); asBase && since > withinAStep {
 		p.beat = max(since, p.beat-p.beat/16)
 	}
 	switch {
