@@ -29,7 +29,7 @@ type scaleCmd struct {
 	Change checkpoint.Change `default:"step" enum:"small-step,step,trained,tuned,dense,tensors,everything" help:"What each step changes: ${enum}."`
 	Steps  int               `help:"Steps after the first version."`
 	Rest   time.Duration     `help:"The least time between steps. Ranks generate the next version meanwhile, and servers hash theirs."`
-	Faults schedule          `placeholder:"STEP[-STEP]:KIND,..." help:"What befalls steps. A stager is slow (stopped two thirds of the time), busy (beside busy loops), paused or dead, or the spare ones are added. The leader is killed. A server has missed them."`
+	Faults schedule          `placeholder:"STEP[-STEP]:KIND,..." help:"What befalls steps. A stager is slow (stopped two thirds of the time), busy (beside busy loops), paused or dead, or the spare ones are added. The leader is killed (leader) or stopped four fifths of the time (slow-leader). A server has missed them."`
 	Early  bool              `negatable:"" default:"true" help:"Ranks let servers patch during the push. Turn it off for a binary that lacks push --early."`
 	Rough  bool              `negatable:"" help:"Some hosts are slow, and others restart."`
 

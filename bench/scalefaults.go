@@ -23,10 +23,11 @@ const (
 	dead         = "dead"
 	added        = "added"
 	leaderKilled = "leader"
+	slowLeader   = "slow-leader"
 	missed       = "missed"
 )
 
-var faultKinds = []string{throttled, busy, paused, dead, added, leaderKilled, missed}
+var faultKinds = []string{throttled, busy, paused, dead, added, leaderKilled, slowLeader, missed}
 
 // schedule holds the kinds of fault by step.
 type schedule map[int][]string
@@ -79,7 +80,7 @@ func (c *scaleCmd) lags(s seat) bool { return s == seat{"server", c.Servers - 1}
 const (
 	strikeAfter  = 200 * time.Millisecond // from the start of a push, so that calls are under way
 	longestPause = 40 * time.Second
-	// A slow stager runs for one such slice in three.
+	// A slow stager runs for one such slice in three, and a slow leader for one in five.
 	slowSlice = 10 * time.Millisecond
 )
 
@@ -107,14 +108,16 @@ func (p *place) suffer(ctx context.Context, step int, leads bool) {
 		clock.Sleep(ctx, longestPause)
 		p.probe.signal(syscall.SIGCONT)
 	})
-	on(throttled, troubled, func() {
+	throttle := func(stoppedSlices time.Duration) {
 		for ctx.Err() == nil {
 			p.probe.signal(syscall.SIGSTOP)
-			time.Sleep(2 * slowSlice)
+			time.Sleep(stoppedSlices * slowSlice)
 			p.probe.signal(syscall.SIGCONT)
 			time.Sleep(slowSlice)
 		}
-	})
+	}
+	on(throttled, troubled, func() { throttle(2) })
+	on(slowLeader, leads, func() { throttle(4) })
 	for range 2 * runtime.NumCPU() {
 		on(busy, troubled, func() {
 			loop := exec.CommandContext(ctx, "sh", "-c", "while :; do :; done")

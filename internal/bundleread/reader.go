@@ -22,6 +22,7 @@ import (
 	"granary/internal/format/bundle"
 	"granary/internal/format/pack"
 	"granary/internal/must"
+	"granary/internal/parallel"
 	"granary/internal/piece"
 	"granary/internal/shardio"
 	"granary/internal/stager/kept"
@@ -48,6 +49,7 @@ type Reader struct {
 	store   piece.Client
 	fleet   *shardio.Fleet
 	telling chan struct{} // limits how many reports of damaged pieces are under way
+	lookups parallel.Gatherer[uint64, storage.Generation]
 	records recent[uint64, storage.Generation]
 	tables  recent[bundle.Ref, bundle.Table]
 
@@ -175,11 +177,10 @@ func (r *Reader) read(ctx context.Context, ref bundle.Ref, t *target) error {
 }
 
 func (r *Reader) lookUp(ctx context.Context, ref bundle.Ref) (storage.Generation, error) {
-	found, err := remote.Read(ctx, r.cluster, storage.GetGenerations{Gens: []uint64{ref.Gen}})
+	g, err := r.generation(ctx, ref.Gen)
 	if err != nil {
 		return storage.Generation{}, fmt.Errorf("%w: %w", ErrUnreadable, err)
 	}
-	g := found[0]
 	if g.Ref != ref {
 		r.records.Remove(ref.Gen)
 		return g, fmt.Errorf("generation %d: %w", ref.Gen, ErrGone)

@@ -66,7 +66,7 @@ func (n *Node) await(ctx context.Context, in remote.Awaiting) (catalog.Reply, er
 	held, cancel := context.WithTimeout(ctx, remote.AwaitHeld)
 	defer cancel()
 	for {
-		reply, err := n.peek(ctx, in.Query)
+		reply, err := n.peekIn(ctx, n.viewAsLeader, in.Query)
 		if err != nil || !bytes.Equal(reply.Value, in.Known) {
 			return reply, err
 		}

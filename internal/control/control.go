@@ -105,6 +105,11 @@ func (n *Node) view(f func(*catalog.View) error) error {
 	return n.Raft.View(func(r pebble.Reader) error { return f(catalog.NewView(r)) })
 }
 
+// viewAsLeader is for every reply but a peek's: see consensus.Node.Confirm.
+func (n *Node) viewAsLeader(f func(*catalog.View) error) error {
+	return n.Raft.ViewAsLeader(func(r pebble.Reader) error { return f(catalog.NewView(r)) })
+}
+
 // claim tells a node that is looking for the leader whether this one leads, and which control nodes there are.
 func (n *Node) claim(ctx context.Context, request remote.ClaimRequest) (remote.Claim, error) {
 	n.unanswered.Store(ctx.Value(callerKey{}), request.Unanswered)

@@ -12,7 +12,7 @@ import (
 // permits lists the commands and queries that a stager or gateway may send with a key of its own.
 // Every other one needs the cluster's key.
 var permits = map[rpc.Role][]string{
-	rpc.Stager: strings.Fields(`AddNodes ListNodes ListChanges GetMeta GetGenerations GetLastPurges GetLastCleanup
+	rpc.Stager: strings.Fields(`AddNodes ListNodes ListChanges GetMeta GetGenerations FilterGone GetLastPurges GetLastCleanup
 		OpenUpload OpenAttempts CloseAttempts RecordPieces RecordCompaction FilterCondemned
 		RecordPack GetBundles GetLineage GetIntermediates DemandTopUps`),
 	rpc.Gateway: slices.Concat(forUsers, forOperators, strings.Fields(`

@@ -24,7 +24,7 @@ var requestSeconds = promauto.NewHistogramVec(prometheus.HistogramOpts{Name: "gr
 
 // propose checks that the caller may send a command, puts it in the log, and returns its result.
 func (n *Node) propose(ctx context.Context, e catalog.Entry) (reply catalog.Reply, _ error) {
-	if err := n.view(func(v *catalog.View) (err error) {
+	if err := n.viewAsLeader(func(v *catalog.View) (err error) {
 		if err := checkFloor(v, e.Op); err != nil {
 			return err
 		}
@@ -88,14 +88,14 @@ func (n *Node) refuse(refusal error) (reply catalog.Reply, _ error) {
 	if catalog.CodeOf(refusal) == "" {
 		return reply, elsewhere(refusal)
 	}
-	err := n.view(func(v *catalog.View) error {
+	err := n.viewAsLeader(func(v *catalog.View) error {
 		reply = v.Reply(nil, refusal)
 		return nil
 	})
 	return reply, elsewhere(err)
 }
 
-// query answers from a state that has every command which was committed before the call.
+// query answers from a state that has every command which anybody had heard of before the call.
 func (n *Node) query(ctx context.Context, req catalog.Request) (reply catalog.Reply, _ error) {
 	if err := mayAsk(rpc.From(ctx), req.Op); err != nil {
 		return reply, err
@@ -108,7 +108,7 @@ func (n *Node) query(ctx context.Context, req catalog.Request) (reply catalog.Re
 	if err != nil {
 		return reply, elsewhere(err)
 	}
-	return n.answer(ctx, req, down)
+	return n.answer(ctx, n.viewAsLeader, req, down)
 }
 
 // awaitDown returns the nodes that are down. If this node has only just been elected, it waits until that is known.
@@ -128,17 +128,24 @@ func (n *Node) awaitDown(ctx context.Context) ([]catalog.NodeID, error) {
 
 // peek answers from this node's state, without checking that it is the latest.
 func (n *Node) peek(ctx context.Context, req catalog.Request) (catalog.Reply, error) {
+	return n.peekIn(ctx, n.view, req)
+}
+
+// viewer is Node.view or Node.viewAsLeader.
+type viewer func(func(*catalog.View) error) error
+
+func (n *Node) peekIn(ctx context.Context, view viewer, req catalog.Request) (catalog.Reply, error) {
 	if err := mayAsk(rpc.From(ctx), req.Op); err != nil {
 		return catalog.Reply{}, err
 	}
 	down, _ := n.upkeep.Down()
-	return n.answer(ctx, req, down)
+	return n.answer(ctx, view, req, down)
 }
 
 // answer runs a query on this node's state.
-func (n *Node) answer(ctx context.Context, req catalog.Request, down []catalog.NodeID) (catalog.Reply, error) {
+func (n *Node) answer(ctx context.Context, view viewer, req catalog.Request, down []catalog.NodeID) (catalog.Reply, error) {
 	reply, err := n.turns.query(ctx, req, func(_ context.Context, allowance catalog.Work) (reply catalog.Reply, err error) {
-		err = n.view(func(v *catalog.View) error {
+		err = view(func(v *catalog.View) error {
 			if err := checkFloor(v, req.Op); err != nil {
 				return err
 			}

@@ -77,7 +77,7 @@ func actorOf(command any) (_ catalog.UserID, named bool) {
 // unknown, it makes sure that this node's catalog is the latest, since the token may have just been made.
 func (n *Node) withBearer(ctx context.Context, token accounts.TokenHash, f func(*catalog.View, accounts.Bearer)) error {
 	var unknown error
-	err := n.view(func(v *catalog.View) error {
+	err := n.viewAsLeader(func(v *catalog.View) error {
 		var bearer accounts.Bearer
 		if bearer, unknown = (accounts.Identify{Hash: token}).Run(v); unknown == nil {
 			f(v, bearer)
@@ -86,7 +86,7 @@ func (n *Node) withBearer(ctx context.Context, token accounts.TokenHash, f func(
 	})
 	if err == nil && unknown != nil {
 		if err = n.Raft.Confirm(ctx); err == nil {
-			err = n.view(func(v *catalog.View) error {
+			err = n.viewAsLeader(func(v *catalog.View) error {
 				bearer, _ := accounts.Identify{Hash: token}.Run(v)
 				f(v, bearer)
 				return nil

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"granary/internal/catalog"
 	"granary/internal/catalog/remote"
 	"granary/internal/catalog/storage"
 	"granary/internal/clock"
@@ -36,18 +35,14 @@ func (s *Stager) forgetGone(ctx context.Context) error {
 	const perQuery = 512
 	for gens := range slices.Chunk(s.shelf.Generations(), perQuery) {
 		asking, cancel := context.WithTimeout(ctx, 10*time.Second)
-		found, err := remote.ReadEach(asking, s.Cluster, gens, func(some []uint64) catalog.Query[[]storage.Generation] {
-			return storage.GetGenerations{Gens: some}
-		})
+		gone, err := remote.Peek(asking, s.Cluster, storage.FilterGone{Gens: gens})
 		cancel()
 		if err != nil {
 			return err
 		}
-		for i, g := range found {
-			if g.Ref.Gen == 0 {
-				if err := s.shelf.Forget(gens[i]); err != nil {
-					return err
-				}
+		for _, gen := range gone {
+			if err := s.shelf.Forget(gen); err != nil {
+				return err
 			}
 		}
 	}

@@ -40,6 +40,7 @@ type group struct {
 	applying         sync.Mutex              // locked while the state and conf change; taken before mu
 	sending          atomic.Int32            // snapshots on their way out
 	current          atomic.Bool             // this node votes, and has applied an entry that was proposed after it started
+	leads            atomic.Bool             // tenure is set
 	full             atomic.Bool             // the disk is down to its reserve, so leaders should propose nothing that needs this node
 	spent            atomic.Bool             // half of the reserve is gone too, so this node drops commands that are sent to it
 	failure          atomic.Pointer[failure] // the panic at which applying has stopped, if it has
@@ -121,8 +122,8 @@ func (g *group) do(f func()) {
 		for _, m := range ready.Messages {
 			g.route(m)
 		}
-		for _, read := range ready.ReadStates {
-			g.confirmed(read)
+		for range ready.ReadStates {
+			g.confirmed()
 		}
 	}
 }

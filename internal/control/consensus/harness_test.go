@@ -346,7 +346,7 @@ func read(ctx context.Context, n *Node, key string) (value string, err error) {
 	if err := n.Confirm(ctx); err != nil {
 		return "", err
 	}
-	err = n.View(func(r pebble.Reader) error { value = lookup(r, key); return nil })
+	err = n.ViewAsLeader(func(r pebble.Reader) error { value = lookup(r, key); return nil })
 	return value, err
 }
 

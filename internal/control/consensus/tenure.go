@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 
+	"github.com/cockroachdb/pebble/v2"
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 )
@@ -27,18 +28,13 @@ type tenure struct {
 	proposals map[uint64]chan []byte
 
 	// One confirmation is in flight at a time. Callers only ever join the next one.
-	inFlight, next *confirmation
+	inFlight, next chan struct{}
 
 	findings findings
 
 	changing bool   // a membership change is proposed and not yet applied
 	caughtUp uint64 // a learner that holds this entry may vote
 	age      int    // in ticks
-}
-
-type confirmation struct {
-	done  chan struct{}
-	index uint64
 }
 
 // answer starts a tenure at the term's first entry, and afterwards hands results to proposers.
@@ -56,6 +52,7 @@ func (g *group) answer(e *pb.Entry, result []byte) {
 		}
 		g.tendMembers() // it logs the list of members if that is new, which must come before any command
 		g.proposeAfterRollCall()
+		g.leads.Store(true)
 		g.node.elected.fire()
 		slog.Info("leading", "term", e.GetTerm())
 		tenures.Inc()
@@ -99,6 +96,7 @@ func (n *Node) awaitOpening(ctx context.Context) error {
 
 func (g *group) endTenure() {
 	if g.tenure != nil {
+		g.leads.Store(false)
 		g.tenure.end()
 		g.tenure = nil
 		leading.Set(0)
@@ -159,33 +157,40 @@ func (n *Node) Propose(ctx context.Context, cmd []byte) ([]byte, error) {
 	return await(ctx, ten, result)
 }
 
-// Confirm returns once the leader's state holds everything committed before the call.
+// Confirm returns once a quorum has said, after the call began, that this node leads. ViewAsLeader then has every command whose
+// result or effect anybody had seen before the call.
+//
+// It does not wait for commands that are committed and have yet to be applied, so reads do not queue behind them. Nobody has seen
+// those: results and views come only from a leader's applied state, and a tenure starts with all that earlier leaders have applied.
 func (n *Node) Confirm(ctx context.Context) error {
-	var c *confirmation
-	var s *store
+	var confirmed chan struct{}
 	ten, err := n.asLeader(func(g *group, ten *tenure) error {
 		if ten.next == nil {
-			ten.next = &confirmation{done: make(chan struct{})}
+			ten.next = make(chan struct{})
 		}
-		c, s = ten.next, g.store
+		confirmed = ten.next
 		g.startConfirmation()
 		return nil
 	})
-	if err != nil {
-		return err
+	if err == nil {
+		_, err = await(ctx, ten, confirmed)
 	}
-	if _, err := await(ctx, ten, c.done); err != nil {
-		return err
+	return err
+}
+
+// ViewAsLeader is View, but fails with ErrNotLeader outside a tenure. A follower may have applied more than its leader has, and
+// whoever saw that would see the state go back with their next read.
+func (n *Node) ViewAsLeader(f func(pebble.Reader) error) error {
+	g := n.group.Load()
+	if g == nil || !g.current.Load() {
+		return ErrNotLeader
 	}
-	for {
-		more := n.Applied()
-		if _, applied, _ := s.progress(); applied.Index >= c.index {
-			return nil
+	return g.store.view(func(r pebble.Reader) error {
+		if !g.leads.Load() { // A tenure ends before any entry of a later one is applied, so the snapshot has none.
+			return ErrNotLeader
 		}
-		if _, err := await(ctx, ten, more); err != nil {
-			return err
-		}
-	}
+		return f(r)
+	})
 }
 
 // startConfirmation asks a quorum whether this node still leads, unless that is being asked already. It needs no
@@ -197,10 +202,9 @@ func (g *group) startConfirmation() {
 	}
 }
 
-func (g *group) confirmed(read raft.ReadState) {
+func (g *group) confirmed() {
 	if ten := g.tenure; ten != nil {
-		ten.inFlight.index = read.Index
-		close(ten.inFlight.done)
+		close(ten.inFlight)
 		ten.inFlight = nil
 		g.startConfirmation()
 	}

@@ -53,6 +53,7 @@ type patcher struct {
 	signing *rpc.Signing
 	pushed  *pushedblocks.Store
 	stagers *catchup.Client
+	crowds  api.Crowds // by attempt
 }
 
 func newPatcher(reader *fileread.Reader, cacheSize int) *patcher {
@@ -64,7 +65,12 @@ func (s *Server) ServePatches(mux api.Router, secret *rpc.Signing, pushed *pushe
 	s.patches.signing, s.patches.pushed = secret, pushed
 	s.patches.stagers = catchup.NewClient(s.auth.Cluster)
 	mux.Handle("POST "+Prefix+"/plans", s.route((*call).plans))
-	mux.Handle("GET "+Prefix+"/patch/1/{file}", s.route((*call).patch))
+	mux.Handle("GET "+Prefix+"/patch/1/{file}", api.Handler(func(w http.ResponseWriter, r *http.Request) error {
+		if piece := (pullpatch.Named{File: r.PathValue("file")}); piece.IsEarly() { // a pull that follows a commit never waits
+			r = s.patches.crowds.Join(r, piece.File)
+		}
+		return s.route((*call).patch)(w, r)
+	}))
 	mux.Handle("POST "+Prefix+"/patch/list", s.route((*call).patchList))
 	mux.Handle("GET "+Prefix+"/early/{branch...}", api.Handler(func(w http.ResponseWriter, r *http.Request) error {
 		return s.route((*call).watchEarly)(w, onTheBeat(r, true))

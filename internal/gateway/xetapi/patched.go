@@ -2,6 +2,7 @@ package xetapi
 
 import (
 	"context"
+	"fmt"
 	"io"
 	"net/http"
 
@@ -16,6 +17,14 @@ import (
 	"granary/internal/gateway/memory"
 	"granary/internal/stager/feed"
 )
+
+// inCrowds counts the requests for each repository as a crowd.
+func (s *Server) inCrowds(next http.Handler) http.Handler {
+	return s.signedFor(accounts.Write, func(w http.ResponseWriter, r *http.Request, g grant) error {
+		next.ServeHTTP(w, s.crowds.Join(r, fmt.Sprint(g.Caller.Repo)))
+		return nil
+	})
+}
 
 // putPatched is putBundle for a bundle that comes as patches. After any refusal but a temporary one, the client sends it plain.
 func (s *Server) putPatched(w http.ResponseWriter, r *http.Request, g grant) error {

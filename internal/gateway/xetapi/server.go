@@ -62,6 +62,7 @@ type Server struct {
 	tokens    signed.Codec[grant]
 	offers    *offers
 	senders   senders
+	crowds    api.Crowds
 
 	keepAliveEvery time.Duration
 }
@@ -79,7 +80,7 @@ func New(cfg Config) *Server {
 func (s *Server) Register(mux api.Router) {
 	const base = Prefix + "{era}"
 	mux.Handle("POST "+base+"/v1/xorbs/{prefix}/{hash}", s.needs(accounts.Write, s.senders.during(s.putBundle)))
-	mux.Handle("POST "+base+"/v1/patched/{hash}", s.needs(accounts.Write, s.senders.during(s.putPatched)))
+	mux.Handle("POST "+base+"/v1/patched/{hash}", s.inCrowds(s.needs(accounts.Write, s.senders.during(s.putPatched))))
 	mux.Handle("POST "+base+"/v1/starts", s.needs(accounts.Write, s.putStart))
 	mux.Handle("POST "+base+"/v1/shards", s.needs(accounts.Write, s.putManifestV1))
 	mux.Handle("POST "+base+"/v2/shards", s.needs(accounts.Write, s.putManifestV2))

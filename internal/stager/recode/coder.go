@@ -69,7 +69,7 @@ func NewCoder(c *remote.Client, bundles *bundleread.Reader) *Coder {
 		})
 	}
 	return &Coder{cluster: c, bundles: bundles, packer: newPacker(c, bundles.Shelf), cores: semaphore.NewWeighted(int64(max(runtime.GOMAXPROCS(0)/2, 1))),
-		lineages: &lineages{read: read}, intermediates: must.Get(lru.New[xet.Hash, []xet.Hash](mostRemembered))}
+		lineages: newLineages(read), intermediates: must.Get(lru.New[xet.Hash, []xet.Hash](mostRemembered))}
 }
 
 // Run codes the bundles one after another, and records their patches in as few packs as it can. A bundle whose patch fails

@@ -136,6 +136,8 @@ func (r *Receiver) storeOnce(ctx context.Context, a *arrival) (_ bundle.Ref, lea
 	t.room.shrinkTo(0)
 	if ref.Gen != 0 {
 		r.holdings.made(a.BundlePlan, leaning)
+		intermediates, _ := r.coder.intermediates.Get(a.Hash)
+		r.coder.lineages.expect(a.Flow, a.Hash, intermediates)
 	}
 	if ref.Gen != 0 && (leaning.NeedsNewBase(member) || leaning.isClosing()) {
 		r.bases.want(a.Flow, leaning.mainBase(), ref)
@@ -147,6 +149,7 @@ func (r *Receiver) storeOnce(ctx context.Context, a *arrival) (_ bundle.Ref, lea
 func (t *task) adoptInTurn(ctx context.Context, a *arrival) (Leaning, *pack.Member, error) {
 	question := t.coder.announce(a.Plan)
 	defer question.withdraw()
+	question.shareWithCohort()
 	if err := t.takePlace(ctx, a); err != nil {
 		return Leaning{}, nil, err
 	}

@@ -6,8 +6,11 @@ package trees
 import (
 	"errors"
 
+	lru "github.com/hashicorp/golang-lru/v2"
+
 	"granary/internal/catalog"
 	"granary/internal/format/gitrules"
+	"granary/internal/must"
 )
 
 // maxRuleSteps bounds the work of matching paths against rules, so that no .gitattributes can make a commit too large for its
@@ -69,7 +72,7 @@ func (e *editor) coverExactly(root *pendingFolder, old, given string) (text stri
 		exceptions.Remove(path)
 	}
 	e.v.Charge(parsePrice * len(text))
-	rules, spend := (*gitrules.Attributes)(nil).Below("", text), e.boundedSpend()
+	rules, spend := compiledRules(text), e.boundedSpend()
 	regular := append(e.paths(nil, root, "", walk, isRegular), AttributesPath)
 	for _, path := range regular {
 		treatment, err := rules.Of(path, spend)
@@ -95,7 +98,7 @@ const maxCaseExceptions = 1000
 func (e *editor) exceptIgnoringCase(exceptions gitrules.Exceptions, text string, regular []string) {
 	folded, spend := gitrules.FoldCase(text), e.boundedSpend()
 	e.v.Charge(parsePrice * len(text))
-	rules, hasCapitals := (*gitrules.Attributes)(nil).Below("", folded), folded != text
+	rules, hasCapitals := compiledRules(folded), folded != text
 	for _, path := range regular {
 		if lower := gitrules.FoldCase(path); hasCapitals || lower != path {
 			treatment, err := rules.Of(lower, spend)
@@ -107,6 +110,24 @@ func (e *editor) exceptIgnoringCase(exceptions gitrules.Exceptions, text string,
 			}
 		}
 	}
+}
+
+// longestCached bounds the memory of compiledTexts at about 40 MB. The rules with which a repository starts have 1.5 KB.
+const longestCached = 4 << 10
+
+var compiledTexts = must.Get(lru.New[string, *gitrules.Attributes](32))
+
+// compiledRules returns the rules of a root's .gitattributes. Most repositories have the same, and matching costs the same work
+// whether or not they were cached.
+func compiledRules(text string) *gitrules.Attributes {
+	rules, isCached := compiledTexts.Get(text)
+	if !isCached {
+		rules = rules.Below("", text)
+		if len(text) <= longestCached {
+			compiledTexts.Add(text, rules)
+		}
+	}
+	return rules
 }
 
 func isLarge(kind EntryKind) bool { return kind == Large }
