@@ -1,6 +1,10 @@
 package catalog
 
-import "github.com/fxamacker/cbor/v2"
+import (
+	"sync/atomic"
+
+	"github.com/fxamacker/cbor/v2"
+)
 
 // Meta is the catalog's one row of counters. If a cached query reads a counter, each command that changes that
 // counter must call NamesChanged.
@@ -62,10 +66,26 @@ func init() { RegisterQuery(V1, "GetMeta", GetMeta{}) }
 // Meta returns the counters. Only a command may change them.
 func (v *View) Meta() *Meta {
 	if v.meta == nil {
-		m, _ := metas.Get(v, nil)
-		v.meta = &m
+		v.meta = new(decodeMeta(metas.Encoded(v, nil)))
 	}
 	return v.meta
+}
+
+type decodedMeta struct {
+	raw  string
+	meta Meta
+}
+
+var lastMeta atomic.Pointer[decodedMeta]
+
+// decodeMeta remembers its last result. Every request reads the row, and decoding it was most of a small query's work.
+func decodeMeta(raw []byte) Meta {
+	last := lastMeta.Load()
+	if last == nil || last.raw != string(raw) {
+		last = &decodedMeta{string(raw), decodeRow[Meta](raw)}
+		lastMeta.Store(last)
+	}
+	return last.meta
 }
 
 // NewID issues a number that is never used again: for a generation, attempt, account, token, repository or backup.

@@ -72,6 +72,21 @@ func confirm(r *http.Request, c *remote.Client, check func(context.Context) erro
 	return r.WithContext(confirmed{r.Context(), context.WithoutCancel(ctx)}), check(ctx)
 }
 
+type partKey struct{}
+
+// AsPart takes a request that has just been authenticated, and is to be passed to another route for a part of its answer. That
+// route's Authenticate then shares the confirmation, unless the gateway has heard of a withdrawal since.
+func AsPart(r *http.Request) *http.Request {
+	return r.WithContext(context.WithValue(r.Context(), partKey{}, rightsOf(r)))
+}
+
+// asConfirmed is confirm for a request that has its confirmation.
+func asConfirmed(r *http.Request, _ *remote.Client, check func(context.Context) error) (*http.Request, error) {
+	ctx, cancel := LimitWait(r)
+	defer cancel()
+	return r, check(ctx)
+}
+
 // tokenOf returns the token that a request carries as a Bearer token or a Basic password, if any.
 func tokenOf(r *http.Request) (token string, wellFormed bool) {
 	header := r.Header.Get("Authorization")
@@ -111,7 +126,11 @@ func (a *Auth) AuthenticateToken(r *http.Request, token string) (*http.Request, 
 	if token != "" {
 		r = r.WithContext(remote.WithToken(r.Context(), accounts.HashToken(token)))
 	}
-	r, err := confirm(r, a.Cluster, func(ctx context.Context) (err error) {
+	upToDate := confirm
+	if whole := rightsOf(r); whole != nil && r.Context().Value(partKey{}) == whole && whole.given == heard {
+		upToDate = asConfirmed
+	}
+	r, err := upToDate(r, a.Cluster, func(ctx context.Context) (err error) {
 		if token != "" {
 			c.Bearer, err = checkToken(remote.Fresh(ctx, a.Cluster, accounts.Identify{Hash: accounts.HashToken(token)}))
 		}

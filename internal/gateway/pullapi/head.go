@@ -20,10 +20,11 @@ func (s *Server) Follow(mux api.Router, hubAPI http.Handler, watcher *rollout.Wa
 	mux.Handle("GET "+Prefix+"/revision/{rev...}", api.Handler(func(w http.ResponseWriter, r *http.Request) error {
 		var rev releasing.GetHead
 		var head progress.Head
+		var admitted *http.Request
 		lookUp := s.route(func(c *call) error {
 			rev = releasing.GetHead{Repo: c.repo.ID, Rev: r.PathValue("rev")}
 			found, err := api.Fresh(c.Lookup, rev)
-			head = rollout.HeadOf(c.repo.ID, found)
+			head, admitted = rollout.HeadOf(c.repo.ID, found), c.Request
 			return err
 		})
 		known := r.URL.Query().Get("known")
@@ -47,7 +48,7 @@ func (s *Server) Follow(mux api.Router, hubAPI http.Handler, watcher *rollout.Wa
 		w.Header().Set("Content-Type", "application/octet-stream")
 		if json.NewEncoder(w).Encode(head) == nil && http.NewResponseController(w).Flush() == nil {
 			memory.Restart(r.Context())
-			s.sendPreview(w, r, hubAPI, head.Commit)
+			s.sendPreview(w, api.AsPart(admitted), hubAPI, head.Commit)
 		}
 		return nil
 	}))

@@ -77,7 +77,7 @@ func (a *keptAnswer) WriteHeader(status int) { a.status = status }
 func (c *call) wholeListing(routes http.Handler, commit string) []byte {
 	entries, query := []json.RawMessage{}, url.Values{"recursive": {"true"}, "sha256": {"true"}}
 	for len(entries) < pullpatch.MostPreviewed {
-		r, answer := c.Request.Clone(c.Request.Context()), &keptAnswer{header: http.Header{}, status: http.StatusOK}
+		r, answer := api.AsPart(c.Request.Clone(c.Request.Context())), &keptAnswer{header: http.Header{}, status: http.StatusOK}
 		r.URL = &url.URL{Path: c.repo.APIPath() + "/tree/" + commit, RawQuery: query.Encode()}
 		routes.ServeHTTP(answer, r)
 		var page []json.RawMessage
