@@ -135,7 +135,7 @@ func (r *Receiver) storeOnce(ctx context.Context, a *arrival) (_ bundle.Ref, lea
 	endRecord(ref.Gen != 0)
 	t.room.shrinkTo(0)
 	if ref.Gen != 0 {
-		r.holdings.made(a.BundlePlan, leaning)
+		r.holdings.made(a.Sent, leaning)
 		intermediates, _ := r.coder.intermediates.Get(a.Hash)
 		r.coder.lineages.expect(a.Flow, a.Hash, intermediates)
 	}
