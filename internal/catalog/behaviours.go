@@ -275,6 +275,8 @@ const (
 	PatchesFormChains = V8
 	// QueriesCanBeAwaited lets the leader hold an answer until it changes: see remote.Await.
 	QueriesCanBeAwaited = V8
+	// QueriesComeInBatches lets a burst of queries share a call: see remote.BatchMethod.
+	QueriesComeInBatches = V8
 	// PreparationsOutlastOutages judges no bundle again while the same nodes are down: see files.PrepareFiles.
 	PreparationsOutlastOutages = V8
 	// StepsSayIfTheyArePrepared spares their commits a command: see parts.Joined.

@@ -80,6 +80,7 @@ func (n *Node) Routes() http.Handler {
 	n.Raft.Register(mux)
 	remote.ProposeMethod.Handle(mux, n.propose)
 	remote.QueryMethod.Handle(mux, n.query)
+	remote.BatchMethod.Handle(mux, n.queryBatch)
 	remote.PeekMethod.Handle(mux, n.peek)
 	remote.AwaitMethod.Handle(mux, n.await)
 	remote.ClaimMethod.Handle(mux, n.claim)

@@ -104,14 +104,20 @@ func (n *Node) query(ctx context.Context, req catalog.Request) (reply catalog.Re
 		return reply, err
 	}
 	defer prometheus.NewTimer(requestSeconds.WithLabelValues(req.Op)).ObserveDuration()
-	if err := n.Raft.Confirm(ctx); err != nil {
-		return reply, elsewhere(err)
-	}
-	down, err := n.awaitDown(ctx)
+	down, err := n.confirm(ctx)
 	if err != nil {
-		return reply, elsewhere(err)
+		return reply, err
 	}
 	return n.answer(ctx, n.viewAsLeader, req, down)
+}
+
+// confirm makes sure that this node still leads, and returns the nodes that are down.
+func (n *Node) confirm(ctx context.Context) ([]catalog.NodeID, error) {
+	if err := n.Raft.Confirm(ctx); err != nil {
+		return nil, elsewhere(err)
+	}
+	down, err := n.awaitDown(ctx)
+	return down, elsewhere(err)
 }
 
 // awaitDown returns the nodes that are down. If this node has only just been elected, it waits until that is known.
@@ -147,18 +153,22 @@ func (n *Node) peekIn(ctx context.Context, view viewer, req catalog.Request) (ca
 
 // answer runs a query on this node's state.
 func (n *Node) answer(ctx context.Context, view viewer, req catalog.Request, down []catalog.NodeID) (catalog.Reply, error) {
-	reply, err := n.turns.query(ctx, req, func(_ context.Context, allowance catalog.Work) (reply catalog.Reply, err error) {
-		err = view(func(v *catalog.View) error {
-			if err := checkFloor(v, req.Op); err != nil {
-				return err
-			}
-			reply = catalog.AnswerWithin(v.Knowing(down), req, allowance)
-			return nil
-		})
-		return reply, err
+	reply, err := n.turns.query(ctx, req, func(_ context.Context, allowance catalog.Work) (catalog.Reply, error) {
+		return n.answerWithin(view, req, down, allowance)
+	})
+	return reply, elsewhere(err)
+}
+
+func (n *Node) answerWithin(view viewer, req catalog.Request, down []catalog.NodeID, allowance catalog.Work) (reply catalog.Reply, _ error) {
+	err := view(func(v *catalog.View) error {
+		if err := checkFloor(v, req.Op); err != nil {
+			return err
+		}
+		reply = catalog.AnswerWithin(v.Knowing(down), req, allowance)
+		return nil
 	})
 	reply.Era = n.Raft.Era()
-	return reply, elsewhere(err)
+	return reply, err
 }
 
 // elsewhere turns an error into one that makes the caller try again, since another control node may be able to

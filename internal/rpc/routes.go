@@ -36,7 +36,7 @@ var permits = []permit{
 }
 
 // membership is what every stager and gateway asks of the control nodes.
-var membership = []string{"/v1/catalog/claim", "/v1/catalog/propose", "/v1/catalog/query", "/v1/catalog/peek",
+var membership = []string{"/v1/catalog/claim", "/v1/catalog/propose", "/v1/catalog/query", "/v1/catalog/peek", "/v8/catalog/queries",
 	"/v1/heartbeat", "/v1/keeper/suspect", "/v2/keeper/discard"}
 
 // routesFor hands to next what the caller may ask of the callee, and refuses the rest.

@@ -24,5 +24,7 @@ func TestARecipesTablesShareTheirLookups(t *testing.T) {
 	before := lookups()
 	made, err := p.hub(repo).Recipes(t.Context(), recipe.Request{Files: []string{fmt.Sprintf("%x", sha256.Sum256(next))}})
 	must(t, err)
-	t.Log(lookups()-before, "lookups for", len(made[0].Bundles), "bundles")
+	if n, bundles := int(lookups()-before), len(made[0].Bundles); n >= bundles {
+		t.Errorf("the tables of %d bundles took %d lookups", bundles, n)
+	}
 }

@@ -42,6 +42,7 @@ type Client struct {
 	latestCommand  atomic.Uint64 // that of the latest reply, which is lower if the catalog has lost commands
 	version        atomic.Int64  // the cluster's version, as last heard
 	barrier, beats barrier
+	batches        batches
 	changes        changes
 	withdrawals    withdrawals
 	answers        *answers
@@ -132,12 +133,16 @@ func (c *Client) query(ctx context.Context, req catalog.Request) (catalog.Reply,
 	if err := c.require(ctx, req.Needs); err != nil {
 		return catalog.Reply{}, err
 	}
-	return c.ask(ctx, req)
+	return c.hear(c.callShared(ctx, req))
 }
 
-// ask is query without the check of the cluster's version, which may itself need a confirmation.
+// ask is query without the check of the cluster's version, which may itself need a confirmation. It joins no batch.
 func (c *Client) ask(ctx context.Context, req catalog.Request) (catalog.Reply, error) {
-	reply, err := Call(ctx, c, QueryMethod, req)
+	return c.hear(Call(ctx, c, QueryMethod, req))
+}
+
+// hear passes a query's outcome on, and notes what it says about the cluster.
+func (c *Client) hear(reply catalog.Reply, err error) (catalog.Reply, error) {
 	if err == nil {
 		c.saw(reply)
 		c.answers.enter(reply.Era)

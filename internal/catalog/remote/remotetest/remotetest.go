@@ -62,6 +62,13 @@ func NewAt(t testing.TB, version catalog.Version) *Control {
 		return reply, nil
 	}
 	remote.QueryMethod.Handle(c.Mux, query)
+	remote.BatchMethod.Handle(c.Mux, func(ctx context.Context, all []catalog.Request) (replies []catalog.Reply, _ error) {
+		for _, req := range all {
+			reply, _ := query(ctx, req)
+			replies = append(replies, reply)
+		}
+		return replies, nil
+	})
 	remote.PeekMethod.Handle(c.Mux, query)
 	remote.AwaitMethod.Handle(c.Mux, func(ctx context.Context, in remote.Awaiting) (reply catalog.Reply, err error) {
 		const pause = 10 * time.Millisecond
