@@ -19,7 +19,8 @@ Whole = dict[str, str | int]  # a file, as the program is told of it
 
 def _copying_takes_all_cores(tensors: Iterable[torch.Tensor]) -> bool:
     """A push beside such a copy ends no sooner, and makes the pause many times as long, since torch's threads wait for one another after each tensor."""
-    return torch.get_num_threads() >= max(len(os.sched_getaffinity(0)) // 2, 2) and all(tensor.is_cpu for tensor in tensors)
+    cores = len(os.sched_getaffinity(0))
+    return torch.get_num_threads() >= max(cores // 2, min(cores, 2)) and all(tensor.is_cpu for tensor in tensors)
 
 
 class Filling:
