@@ -283,4 +283,6 @@ const (
 	CommitsAreDeclared = V8
 	// HeadsHaveSteps tells followers the training step that a commit's title gives.
 	HeadsHaveSteps = V8
+	// BundlesHavePlanes lets an upload have frames of xet.BytePlanes, which are stored as they came.
+	BundlesHavePlanes = V8
 )

@@ -150,7 +150,7 @@ func New(cfg Config) (g *Gateway, err error) {
 	mux := api.NewMux()
 	xet.Register(mux)
 	large.Register(mux)
-	pulls := pullapi.New(auth, g.cache, g.reader, g.finder, int(heap/32))
+	pulls := pullapi.New(auth, g.cache, g.reader, g.finder, int(heap/32), int(heap/32+max(heap-leastHeap, 0)/8))
 	g.pulls = pulls
 	pulls.GivePasses(cfg.Secret)
 	pulls.Register(mux)

@@ -21,15 +21,16 @@ import (
 // It is safe to send bytes before the whole bundle has been verified. A copy ends with the chunk table, which
 // exists only once the body has matched its hash, and a stager discards a copy that is cut off.
 type incoming struct {
-	buf      []byte
-	isPack   bool
-	stagedAs uint64            // the last new generation for which copies were written
-	isBulk   atomic.Bool       // it is large, and is being staged plain
-	yield    func()            // if set, it may hold up a bulk upload between two reads
-	readers  sync.WaitGroup    // the goroutines that may still read buf after the upload has been answered
-	openings []uint64          // complete once whole is closed
-	parts    []bundle.Table    // set if the check has ended with errSplit
-	start    chan bundle.Table // gets the table of the first startLen bytes, or of a shorter body
+	buf         []byte
+	isPack      bool
+	allowPlanes func() error      // if set, it is asked before a frame of xet.BytePlanes is taken
+	stagedAs    uint64            // the last new generation for which copies were written
+	isBulk      atomic.Bool       // it is large, and is being staged plain
+	yield       func()            // if set, it may hold up a bulk upload between two reads
+	readers     sync.WaitGroup    // the goroutines that may still read buf after the upload has been answered
+	openings    []uint64          // complete once whole is closed
+	parts       []bundle.Table    // set if the check has ended with errSplit
+	start       chan bundle.Table // gets the table of the first startLen bytes, or of a shorter body
 
 	mu      sync.Mutex
 	checked int
@@ -139,6 +140,11 @@ func (in *incoming) check(filled <-chan int, want xet.Hash) error {
 			}
 			if h.Len > end-at {
 				break
+			}
+			if h.Scheme == xet.BytePlanes && in.allowPlanes != nil {
+				if err := in.allowPlanes(); err != nil {
+					return err
+				}
 			}
 			if len(in.openings) == xet.MaxBundleChunks {
 				return fmt.Errorf("%w: a bundle may hold %d chunks", xet.ErrMalformed, xet.MaxBundleChunks)

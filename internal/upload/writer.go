@@ -131,6 +131,7 @@ func (w *Writer) Put(ctx context.Context, u Upload) (bundle.Ref, error) {
 	}
 	in := newIncoming(buf[:u.Len])
 	in.yield = func() { w.Way.Yield(ctx, nil) }
+	in.allowPlanes = func() error { return w.cluster.Require(ctx, catalog.BundlesHavePlanes) }
 	var forget func()
 	release := func() {
 		in.readers.Wait()

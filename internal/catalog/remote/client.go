@@ -70,7 +70,7 @@ func (c *Client) Close() { c.close() }
 func Do[R any](ctx context.Context, c *Client, cmd catalog.Command[R]) (out R, err error) {
 	entry := catalog.Entry{Request: catalog.NewRequest(cmd)}
 	if _, raises := any(cmd).(catalog.RaiseVersion); !raises {
-		if err := c.require(ctx, entry.Needs); err != nil {
+		if err := c.Require(ctx, entry.Needs); err != nil {
 			return out, err
 		}
 	}
@@ -118,7 +118,7 @@ func Read[R any](ctx context.Context, c *Client, q catalog.Query[R]) (out R, err
 // answer costs nothing but efficiency.
 func Peek[R any](ctx context.Context, c *Client, q catalog.Query[R]) (out R, err error) {
 	req := catalog.NewRequest(q)
-	if err := c.require(ctx, req.Needs); err != nil {
+	if err := c.Require(ctx, req.Needs); err != nil {
 		return out, err
 	}
 	reply, err := Call(ctx, c, PeekMethod, req)
@@ -129,7 +129,7 @@ func Peek[R any](ctx context.Context, c *Client, q catalog.Query[R]) (out R, err
 }
 
 func (c *Client) query(ctx context.Context, req catalog.Request) (catalog.Reply, error) {
-	if err := c.require(ctx, req.Needs); err != nil {
+	if err := c.Require(ctx, req.Needs); err != nil {
 		return catalog.Reply{}, err
 	}
 	return c.ask(ctx, req)

@@ -19,8 +19,8 @@ func (c *Client) Version() catalog.Version { return max(catalog.Version(c.versio
 // Has reports whether the cluster had one of the catalog's named behaviours at the leader's last answer.
 func (c *Client) Has(behaviour catalog.Version) bool { return c.Version() >= behaviour }
 
-// require refuses a request that a leader of an older release would understand only in part.
-func (c *Client) require(ctx context.Context, needed catalog.Version) error {
+// Require refuses what nodes of an older release would not understand. It asks the leader before it does.
+func (c *Client) Require(ctx context.Context, needed catalog.Version) error {
 	if c.Version() < needed {
 		if _, err := c.confirm(ctx); err != nil {
 			return err

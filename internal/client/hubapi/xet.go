@@ -13,6 +13,12 @@ type Grant struct {
 	Exp         int64 // when the token expires, in Unix seconds
 }
 
+// PlanesHeader comes with a write token if the hub takes frames of xet.BytePlanes.
+const PlanesHeader = "X-Granary-Planes"
+
+// PlanesParameter is true in a pull's request for frames if it reads those too.
+const PlanesParameter = "planes"
+
 // ManifestResult reads the answer to a manifest, which is a stream of events that ends with a result or an error.
 // An error event becomes an *Error, with status 503 if the hub calls it retryable and 400 otherwise.
 func ManifestResult(resp *http.Response) error {

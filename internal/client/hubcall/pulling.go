@@ -136,10 +136,10 @@ func (c *Client) spanPath(route string, s Span) string {
 	return c.PullPath(fmt.Sprintf("/%s/%s/%x?runs=%v", route, s.File, s.Bundle[:], s.Runs) + c.passes.query(s.File))
 }
 
-// Frames calls read with the span's chunks as they are stored, which is as Xet frames. If read fails, it is called
+// Frames calls read with the span's chunks as frames, which may be of xet.BytePlanes. If read fails, it is called
 // again for the next try.
 func (c *Client) Frames(ctx context.Context, s Span, read func(io.Reader) error) error {
-	return c.Call(ctx, Long, c.spanPath("frames", s), nil, func(resp *http.Response) error { return read(resp.Body) })
+	return c.Call(ctx, Long, c.spanPath("frames", s)+"&"+hubapi.PlanesParameter+"=true", nil, func(resp *http.Response) error { return read(resp.Body) })
 }
 
 // Fingerprints returns the fingerprint of each of the span's chunks, in order.

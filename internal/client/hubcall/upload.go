@@ -12,6 +12,7 @@ import (
 	"net/url"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"granary/internal/client/hubapi"
@@ -48,6 +49,8 @@ type Upload struct {
 	client                   *Client
 	branch, address, session string
 
+	takesPlanes atomic.Bool
+
 	mu      sync.Mutex
 	token   string
 	renewed time.Time
@@ -62,7 +65,10 @@ func (c *Client) BeginUpload(ctx context.Context, branch string) (*Upload, error
 }
 
 func (u *Upload) renew(ctx context.Context) (grant hubapi.Grant, _ error) {
-	if err := u.client.Call(ctx, Long, u.client.repo().RevisionPath("xet-write-token", u.branch), nil, readJSON(&grant)); err != nil {
+	if err := u.client.Call(ctx, Long, u.client.repo().RevisionPath("xet-write-token", u.branch), nil, func(resp *http.Response) error {
+		u.takesPlanes.Store(resp.Header.Get(hubapi.PlanesHeader) != "")
+		return readJSON(&grant)(resp)
+	}); err != nil {
 		return grant, err
 	}
 	u.token, u.renewed = grant.AccessToken, time.Now()
@@ -80,6 +86,9 @@ func (u *Upload) currentToken(ctx context.Context) (_ string, err error) {
 
 // Address changes whenever the hub may have dropped bundles that this user has sent and not committed.
 func (u *Upload) Address() string { return u.address }
+
+// TakesPlanes implements xetupload.OwnHub.
+func (u *Upload) TakesPlanes() bool { return u.takesPlanes.Load() }
 
 // FindChunk implements xetupload.Hub. It hardly tries again, since a file waits for the answer and can do without it.
 func (u *Upload) FindChunk(ctx context.Context, chunk xet.Hash, read func(io.Reader) error) error {

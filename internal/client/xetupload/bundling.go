@@ -26,14 +26,13 @@ type run struct {
 
 // origin is a place in a file that is being uploaded.
 type origin struct {
+	planes    bool   // the hub takes frames of xet.BytePlanes
 	fileID    uint64 // see pushed.Block
 	offset    int64
 	base      *Base                  // nil unless the file is sent as patches
 	bare      stretch                // is compared with nothing: see slots.go
 	waypoints *sha256lanes.Waypoints // of the block that has the offset
 }
-
-var encoders pool.Of[xet.Encoder]
 
 func (r *run) encode() {
 	if r.base != nil {
@@ -52,11 +51,15 @@ func (r *run) encodeFrames() {
 	} else {
 		r.body, r.release = pool.Bytes(int64(most))
 	}
-	encoder := encoders.Get()
-	defer encoders.Put(encoder)
+	encoder := xet.Encoders.Get()
+	defer xet.Encoders.Put(encoder)
 	r.body = r.body[:0]
 	for _, c := range r.chunks {
-		r.body = encoder.Append(r.body, r.data[:c.Size], xet.ChooseScheme(r.data[:c.Size]))
+		if chunk := r.data[:c.Size]; r.planes {
+			r.body = encoder.AppendShortest(r.body, chunk)
+		} else {
+			r.body = encoder.Append(r.body, chunk, xet.ChooseScheme(chunk))
+		}
 		r.data = r.data[c.Size:]
 	}
 }

@@ -31,6 +31,8 @@ type OwnHub interface {
 	Hub
 	// SendPatched sends the pieces of a pushed.Bundle. refused says that the bundle may still be sent plain.
 	SendPatched(ctx context.Context, bundle xet.Hash, body [][]byte) (refused bool, _ error)
+	// TakesPlanes reports whether a bundle may have frames of xet.BytePlanes.
+	TakesPlanes() bool
 	// SendStart sends a manifest of the start of one file: see ahead.go.
 	SendStart(ctx context.Context, manifest []byte) error
 }

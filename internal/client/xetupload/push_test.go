@@ -41,6 +41,8 @@ func newFakeHub() *fakeHub {
 func (*fakeHub) Address() string                                                  { return "fake" }
 func (*fakeHub) FindChunk(context.Context, xet.Hash, func(io.Reader) error) error { return nil }
 
+func (*fakeHub) TakesPlanes() bool { return true }
+
 func (*fakeHub) SendStart(context.Context, []byte) error { return nil }
 
 func (h *fakeHub) SendBundle(_ context.Context, hash xet.Hash, pieces [][]byte) error {

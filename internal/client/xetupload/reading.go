@@ -63,6 +63,7 @@ type file struct {
 func (u *upload) read(ctx context.Context, content Content, base *Base, gotGoing func()) *file {
 	defer gotGoing()
 	f := &file{draft: &draft{}, origin: origin{fileID: rand.Uint64(), base: base}, size: content.Size}
+	f.planes = u.own != nil && u.own.TakesPlanes()
 	if bundles := content.Size / slotLen; bundles > 0 && u.own != nil {
 		f.starts = make(chan storedTerms, bundles)
 		defer close(f.starts)

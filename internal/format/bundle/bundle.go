@@ -34,12 +34,14 @@ func (r Ref) Chunks() int { return max(int(r.TableLen)-headerLen, 0) / entryLen 
 
 // A table starts with a 4-byte version. Then it has an entry for each chunk, with the chunk's hash, the offset at
 // which its frame ends in the body, the offset at which it ends after decoding, the CRC-32C of its frame, and its
-// first bytes (see Lead).
+// first bytes (see Lead). In version 2, planesBit of the second offset marks a frame of xet.BytePlanes. A table that has none is of version 1.
 const (
-	tableVersion = 1
-	headerLen    = 4
-	entryLen     = 32 + 3*4 + leadLen
-	leadLen      = 8
+	tableVersion  = 1
+	planesVersion = 2
+	planesBit     = 1 << 31
+	headerLen     = 4
+	entryLen      = 32 + 3*4 + leadLen
+	leadLen       = 8
 
 	// MaxTableLen is the table length of a bundle with the most chunks.
 	MaxTableLen = headerLen + xet.MaxBundleChunks*entryLen
@@ -63,7 +65,7 @@ func ParseTable(ref Ref, raw []byte) (Table, error) {
 	if len(t) < headerLen || t.sum() != ref.TableSum {
 		return nil, fmt.Errorf("chunk table of generation %d: %w", ref.Gen, ErrCorrupt)
 	}
-	if v := le.Uint32(t); v != tableVersion {
+	if v := le.Uint32(t); v != tableVersion && v != planesVersion {
 		return nil, fmt.Errorf("chunk table has version %d, which this release cannot read", v)
 	}
 	return t, nil
@@ -90,6 +92,9 @@ func ReadStored(ref Ref, r io.Reader, stored []byte) error {
 // Table is empty.
 func (t Table) Append(hash xet.Hash, frame, chunk []byte) Table {
 	e := Entry{Hash: hash, FrameLen: len(frame), Len: len(chunk), Checksum: Checksum(frame)}
+	if h, err := xet.ParseFrameHeader(frame); err == nil {
+		e.Planes = h.Scheme == xet.BytePlanes
+	}
 	copy(e.Lead[:], chunk)
 	return t.AppendEntry(e)
 }
@@ -100,6 +105,7 @@ type Entry struct {
 	FrameLen, Len int
 	Checksum      uint32
 	Lead          [leadLen]byte
+	Planes        bool // the frame is of xet.BytePlanes
 }
 
 // UncompressedEntry returns the entry of a chunk whose frame is uncompressed.
@@ -113,7 +119,7 @@ func UncompressedEntry(hash xet.Hash, chunk []byte) Entry {
 // Entry returns the entry of chunk i.
 func (t Table) Entry(i int) Entry {
 	lead := [leadLen]byte(t.entry(i)[entryLen-leadLen:])
-	return Entry{t.Hash(i), t.Offset(i+1) - t.Offset(i), t.DecodedOffset(i+1) - t.DecodedOffset(i), t.frameSum(i), lead}
+	return Entry{t.Hash(i), t.Offset(i+1) - t.Offset(i), t.DecodedOffset(i+1) - t.DecodedOffset(i), t.frameSum(i), lead, t.isPlanes(i)}
 }
 
 // AppendEntry is like Append, for a chunk whose entry is known.
@@ -122,10 +128,14 @@ func (t Table) AppendEntry(e Entry) Table {
 		t = le.AppendUint32(t, tableVersion)
 	}
 	n := t.Chunks()
-	stored, decoded := t.Offset(n)+e.FrameLen, t.DecodedOffset(n)+e.Len
+	stored, decoded := uint32(t.Offset(n)+e.FrameLen), uint32(t.DecodedOffset(n)+e.Len)
+	if e.Planes {
+		decoded |= planesBit
+		le.PutUint32(t, planesVersion)
+	}
 	t = append(t, e.Hash[:]...)
-	t = le.AppendUint32(t, uint32(stored))
-	t = le.AppendUint32(t, uint32(decoded))
+	t = le.AppendUint32(t, stored)
+	t = le.AppendUint32(t, decoded)
 	t = le.AppendUint32(t, e.Checksum)
 	return append(t, e.Lead[:]...)
 }
@@ -161,13 +171,15 @@ func (t Table) Check(from, to int, frames []byte) error {
 
 func (t Table) frameSum(i int) uint32 { return le.Uint32(t.entry(i)[40:]) }
 
+func (t Table) isPlanes(i int) bool { return le.Uint32(t.entry(i)[36:])&planesBit != 0 }
+
 func (t Table) entry(i int) []byte { return t[headerLen+i*entryLen:][:entryLen] }
 
 func (t Table) end(i, field int) int {
 	if i == 0 {
 		return 0
 	}
-	return int(le.Uint32(t.entry(i - 1)[field:]))
+	return int(le.Uint32(t.entry(i - 1)[field:]) &^ planesBit)
 }
 
 func (t Table) sum() [16]byte {

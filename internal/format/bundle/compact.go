@@ -31,16 +31,13 @@ func (t Table) Lacks(from, to int) bool {
 
 // without returns the table of the same bundle with these chunks dropped too.
 func (t Table) without(drop ChunkSet) Table {
-	out, end := slices.Clone(t), 0
+	out := make(Table, 0, len(t))
 	for i := range t.Chunks() {
-		entry := out.entry(i)
+		e := t.Entry(i)
 		if drop.Has(i) {
-			clear(entry)
-			le.PutUint32(entry[36:], uint32(t.DecodedOffset(i+1)))
-		} else {
-			end += t.Offset(i+1) - t.Offset(i)
+			e = Entry{Len: e.Len}
 		}
-		le.PutUint32(entry[32:], uint32(end))
+		out = out.AppendEntry(e)
 	}
 	return out
 }

@@ -15,7 +15,7 @@ func (c *coder) putAlone(dst []byte, f form, n int, data []byte) []byte {
 	rotateLeft(elements, width, 1)
 	xet.Group(planes, elements)
 	for _, plane := range xet.Planes(planes) {
-		dst = c.putHuffman(dst, plane)
+		dst = c.huffman.Put(dst, plane)
 	}
 	return dst
 }
@@ -24,7 +24,7 @@ func (c *coder) getAlone(r *fields.Reader, f form, n int, data []byte) {
 	width := f.kind().Width()
 	elements, planes := c.resize(&c.sorted, n*width), c.resize(&c.codes, n*width)
 	for _, plane := range xet.Planes(planes) {
-		c.getHuffman(r, plane)
+		c.huffman.Get(r, plane)
 	}
 	if r.Failed {
 		return // The planes are left over from another call.

@@ -29,13 +29,13 @@ func (s *sieve) putGaps(dst, bitmap []byte) []byte {
 		}
 	}
 	s.highest, s.lower = highest, lower
-	return append(s.putHuffman(dst, highest), lower...)
+	return append(s.huffman.Put(dst, highest), lower...)
 }
 
 // getGaps fills places with those of the ones in a bitmap of so many bits.
 func (s *sieve) getGaps(r *fields.Reader, places []uint32, bitmapLen int) {
 	highest, total := s.resize(&s.highest, len(places)), 0
-	s.getHuffman(r, highest)
+	s.huffman.Get(r, highest)
 	for _, n := range highest {
 		total += int(n & 31)
 	}

@@ -86,7 +86,7 @@ func (c *coder) putMoves(dst []byte, f form, data []byte) []byte {
 		}
 	}
 	if f.kind().Width() == 2 {
-		dst = c.putHuffman(c.putHuffman(fields.Append(dst, len(c.low)), c.low), c.high)
+		dst = c.huffman.Put(c.huffman.Put(fields.Append(dst, len(c.low)), c.low), c.high)
 	}
 	return dst
 }
@@ -145,8 +145,8 @@ func (c *coder) getMoves(r *fields.Reader, f form, n int, data []byte) {
 	if f.kind().Width() == 2 {
 		count := r.Number(n)
 		low, high = c.resize(&c.low, count), c.resize(&c.high, count)
-		c.getHuffman(r, low)
-		c.getHuffman(r, high)
+		c.huffman.Get(r, low)
+		c.huffman.Get(r, high)
 	}
 	if r.Failed {
 		return // The codes are left over from another call.

@@ -5,6 +5,7 @@ import (
 	"math/bits"
 
 	"granary/internal/format/fields"
+	"granary/internal/format/huffman"
 )
 
 // sieve codes streams of bytes, sparse and dense alike. A stream with many zeros is sifted into a bitmap and the
@@ -14,7 +15,7 @@ import (
 // It works in place: put destroys its stream, and both put and get may spoil the slack bytes that follow it.
 type sieve struct {
 	*kernels
-	huffman
+	huffman huffman.Coder
 	gaps
 	bitmaps   [maxDepth][]byte
 	places    [maxDepth][mostGaps]uint32
@@ -72,7 +73,7 @@ func (s *sieve) put(dst, stream []byte, is content, depth int) []byte {
 	case zeros == n:
 		return append(dst, allZero)
 	case !pays || depth == maxDepth:
-		return s.putHuffman(append(dst, direct), stream)
+		return s.huffman.Put(append(dst, direct), stream)
 	}
 	clear(padded(stream)[n:])
 	bitmap := s.resize(&s.bitmaps[depth], len(padded(stream))/8)
@@ -102,7 +103,7 @@ func (s *sieve) get(r *fields.Reader, stream []byte, is content, depth int) {
 		clear(stream)
 		return
 	case how == direct:
-		s.getHuffman(r, stream)
+		s.huffman.Get(r, stream)
 		return
 	case depth == maxDepth:
 		r.Fail()

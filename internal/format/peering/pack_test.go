@@ -2,6 +2,7 @@ package peering
 
 import (
 	"bytes"
+	"encoding/binary"
 	"math"
 	"math/rand/v2"
 	"testing"
@@ -12,7 +13,7 @@ import (
 // weights returns normally distributed floats of 2 or 4 bytes.
 func weights(n, width int) (data []byte) {
 	for rng := rand.New(rand.NewPCG(1, 1)); len(data) < n; {
-		data = append(data, le.AppendUint32(nil, math.Float32bits(float32(rng.NormFloat64()/50)))[4-width:]...)
+		data = append(data, binary.LittleEndian.AppendUint32(nil, math.Float32bits(float32(rng.NormFloat64()/50)))[4-width:]...)
 	}
 	return data[:n]
 }
@@ -55,7 +56,7 @@ func TestPackedSizes(t *testing.T) {
 func FuzzPack(f *testing.F) {
 	for _, n := range []int{1, 2, 7, 50, 3001} {
 		f.Add(weights(n, 2), uint16(n))
-		f.Add(new(packer).appendNumbers(nil, weights(n, 2)), uint16(n))
+		f.Add(new(xet.Encoder).Append(nil, weights(n, 2), xet.BytePlanes), uint16(n))
 	}
 	f.Fuzz(func(t *testing.T, in []byte, size uint16) {
 		if sizes, err := Unpack(make([]byte, size), in, 1); err == nil && sizes[0] != int32(size) {
@@ -64,7 +65,7 @@ func FuzzPack(f *testing.F) {
 		if len(in) == 0 || len(in) > xet.MaxChunkLen {
 			return
 		}
-		for _, wire := range [][]byte{Pack(nil, in, []int32{int32(len(in))}), new(packer).appendNumbers(nil, in)} {
+		for _, wire := range [][]byte{Pack(nil, in, []int32{int32(len(in))}), new(xet.Encoder).Append(nil, in, xet.BytePlanes)} {
 			got := make([]byte, len(in))
 			if _, err := Unpack(got, wire, 1); err != nil || !bytes.Equal(got, in) || len(wire) > MaxPackedLen(1, len(in)) {
 				t.Fatalf("%d bytes were packed into %d, and did not come back: %v", len(in), len(wire), err)

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"slices"
 
+	"granary/internal/format/huffman"
+	"granary/internal/format/tiers"
 	"granary/internal/pool"
 
 	"github.com/pierrec/lz4/v4"
@@ -32,6 +34,8 @@ const (
 	Uncompressed Scheme = iota
 	LZ4
 	GroupedLZ4 // bytes are grouped by their offset modulo 4 first, which suits floats
+	// BytePlanes is Granary's own, and suits floats better: see planes.go. Its number is far from those that Xet may add.
+	BytePlanes Scheme = 71
 )
 
 // FrameHeader is the start of a frame.
@@ -50,18 +54,24 @@ func ParseFrameHeader(b []byte) (FrameHeader, error) {
 	switch {
 	case b[0] != 0:
 		return FrameHeader{}, malformed("unknown chunk version %d", b[0])
-	case h.Scheme > GroupedLZ4:
+	case h.Scheme > GroupedLZ4 && h.Scheme != BytePlanes:
 		return FrameHeader{}, malformed("unknown compression scheme %d", h.Scheme)
 	case h.Size == 0 || h.Size > MaxChunkLen || h.Len > MaxFrameLen:
 		return FrameHeader{}, malformed("a chunk must hold 1 to %d bytes", MaxChunkLen)
 	case h.Scheme == Uncompressed && h.Len != FrameHeaderLen+h.Size:
 		return FrameHeader{}, malformed("an uncompressed chunk has two different sizes")
+	case h.Scheme == BytePlanes && (h.Size < leastForPlanes || h.Len >= FrameHeaderLen+h.Size):
+		return FrameHeader{}, malformed("a chunk in byte planes must hold at least %d bytes, and take fewer than it holds", leastForPlanes)
 	}
 	return h, nil
 }
 
 // Decoder decodes frames without allocating. The zero value is ready, and serves one goroutine.
-type Decoder struct{ grouped, chunk [MaxChunkLen]byte }
+type Decoder struct {
+	grouped [MaxChunkLen + tiers.Slack]byte
+	chunk   [MaxChunkLen]byte
+	huffman huffman.Decoder
+}
 
 // Decoders keeps idle decoders for reuse.
 var Decoders pool.Of[Decoder]
@@ -95,6 +105,8 @@ func (d *Decoder) Append(dst, frame []byte) ([]byte, error) {
 	case GroupedLZ4:
 		err = decodeLZ4(d.grouped[:h.Size], payload)
 		Ungroup(chunk, d.grouped[:h.Size])
+	case BytePlanes:
+		err = d.decodePlanes(chunk, payload)
 	}
 	if err != nil {
 		return nil, err
@@ -112,9 +124,14 @@ func parseWholeFrame(frame []byte) (FrameHeader, error) {
 
 // Encoder encodes frames without allocating. The zero value is ready, and serves one goroutine.
 type Encoder struct {
-	lz4     lz4.CompressorCCompat
-	grouped [MaxChunkLen]byte
+	lz4              lz4.CompressorCCompat
+	huffman          huffman.Coder
+	grouped, rotated [MaxChunkLen]byte
+	other            []byte
 }
+
+// Encoders keeps idle encoders for reuse.
+var Encoders pool.Of[Encoder]
 
 // Append appends a frame of chunk, which has 1 to MaxChunkLen bytes, to dst.
 // It is left uncompressed if scheme does not make it shorter.
@@ -128,6 +145,10 @@ func (e *Encoder) Append(dst, chunk []byte, scheme Scheme) []byte {
 	case GroupedLZ4:
 		Group(e.grouped[:len(chunk)], chunk)
 		n = encodeLZ4(&e.lz4, payload, e.grouped[:len(chunk)])
+	case BytePlanes:
+		if len(chunk) >= leastForPlanes {
+			return e.appendPlanes(dst[:start], chunk, e.planesOf(chunk), len(chunk))
+		}
 	case Uncompressed:
 	}
 	if n == 0 {

@@ -28,3 +28,15 @@ func groupAVX2(chunk, a, b, c, d *byte, words int)
 
 //go:noescape
 func ungroupAVX2(chunk, a, b, c, d *byte, words int)
+
+// shiftVector does the start of shiftRight, and returns how many bytes of dst that was.
+func shiftVector(dst, src []byte, bits uint) (n int) {
+	if n = (len(src) - 8) &^ 31; n <= 0 || !cpu.X86.HasAVX2 {
+		return 0
+	}
+	shiftAVX2(&dst[0], &src[0], n, bits)
+	return n
+}
+
+//go:noescape
+func shiftAVX2(dst, src *byte, n int, bits uint)

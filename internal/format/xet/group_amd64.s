@@ -95,3 +95,30 @@ loop:
 	JB   loop
 	VZEROUPPER
 	RET
+
+// func shiftAVX2(dst, src *byte, n int, bits uint)
+TEXT ·shiftAVX2(SB), NOSPLIT, $0-32
+	MOVQ dst+0(FP), DI
+	MOVQ src+8(FP), SI
+	MOVQ n+16(FP), CX
+	MOVQ bits+24(FP), AX
+	MOVQ $64, DX
+	SUBQ AX, DX
+	VMOVQ AX, X2
+	VMOVQ DX, X3
+	VPBROADCASTQ X2, Y2
+	VPBROADCASTQ X3, Y3
+	XORQ AX, AX
+
+loop:
+	VMOVDQU (SI)(AX*1), Y0
+	VMOVDQU 8(SI)(AX*1), Y1
+	VPSRLVQ Y2, Y0, Y0
+	VPSLLVQ Y3, Y1, Y1
+	VPOR    Y0, Y1, Y0
+	VMOVDQU Y0, (DI)(AX*1)
+	ADDQ $32, AX
+	CMPQ AX, CX
+	JB   loop
+	VZEROUPPER
+	RET

@@ -31,6 +31,13 @@ var turns = sync.OnceValue(func() chan struct{} {
 	return make(chan struct{}, cores-(cores+4)/8)
 })
 
+// InTurn runs work that prepares bulk bytes, and that cannot block.
+func InTurn(work func()) {
+	turns() <- struct{}{}
+	defer func() { <-turns() }()
+	work()
+}
+
 // Extent says where some bytes also lie in a file, from which the kernel can send
 // them without a copy. The kernel may read them long after Send has returned, so the
 // file's memory must never be overwritten. The zero Extent means that there is no file.

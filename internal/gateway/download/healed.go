@@ -16,6 +16,7 @@ import (
 	"granary/internal/format/bundle"
 	"granary/internal/format/xet"
 	"granary/internal/gateway/bulksend"
+	"granary/internal/gateway/cache"
 )
 
 // bundlesSearched bounds the tables that one request reads to find its chunks. It covers a file of about 16 GB.
@@ -65,8 +66,8 @@ func (s *Server) sendSameBytes(w http.ResponseWriter, r *http.Request, c urlClai
 }
 
 // bodyOf reads a body that the table describes, and whose frames lie in other bundles.
-func (s *Server) bodyOf(table bundle.Table, frames []frame) bodyReader {
-	return func(ctx context.Context, _ bundle.Ref, off, end int, send func([]byte, bulksend.Extent) error) error {
+func (s *Server) bodyOf(table bundle.Table, frames []frame) cache.BodyReader {
+	read := func(ctx context.Context, _ bundle.Ref, off, end int, send func([]byte, bulksend.Extent) error) error {
 		for i, f := range frames {
 			at := table.Offset(i)
 			if from, to := max(off-at, 0), min(end-at, f.entry.FrameLen); from < to {
@@ -77,6 +78,7 @@ func (s *Server) bodyOf(table bundle.Table, frames []frame) bodyReader {
 		}
 		return nil
 	}
+	return expanding(read, func() (bundle.Table, error) { return table, nil })
 }
 
 func (s *Server) oldTable(ctx context.Context, c urlClaims) (bundle.Table, error) {

@@ -221,10 +221,3 @@ func isScattered(table bundle.Table, chunks []interval) bool {
 		}
 	})
 }
-
-func spansOf(table bundle.Table, chunks []interval) (spans []chunkRange) {
-	for _, c := range chunks {
-		spans = append(spans, chunkRange{Start: c.Start, End: c.End, From: int64(table.Offset(c.Start)), To: int64(table.Offset(c.End))})
-	}
-	return spans
-}

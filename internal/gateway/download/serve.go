@@ -13,6 +13,7 @@ import (
 	"granary/internal/format/bundle"
 	"granary/internal/gateway/api"
 	"granary/internal/gateway/bulksend"
+	"granary/internal/gateway/cache"
 )
 
 // serve answers a request for a signed URL.
@@ -43,7 +44,7 @@ func (s *Server) serve(w http.ResponseWriter, r *http.Request) error {
 	if c.redirected || s.wouldBreakOff(confirmed, c) {
 		return s.sendFromSuccessor(w, r, c, ranges, bundleread.ErrUnreadable)
 	}
-	s.expect(r.Context(), c, c.inBundle(ranges[0])[0].From)
+	s.expect(r.Context(), c, ranges[0].From)
 	err = s.send(w, r, c, ranges)
 	if goneOrUnreadable(err) {
 		return s.sendFromSuccessor(w, r, c, ranges, err)
@@ -65,16 +66,14 @@ func (c urlClaims) requested(header string) ([]byteRange, error) {
 
 // send answers with ranges of the URL. It returns an error only if it has written nothing.
 func (s *Server) send(w http.ResponseWriter, r *http.Request, c urlClaims, ranges []byteRange) error {
+	read := s.cache.Send
 	if c.Scattered {
-		return sendBody(w, r, c, ranges, s.cache.SendFrames)
+		read = s.cache.SendFrames
 	}
-	return sendBody(w, r, c, ranges, s.cache.Send)
+	return sendBody(w, r, c, ranges, expanding(read, func() (bundle.Table, error) { return s.cache.Table(r.Context(), c.Ref) }))
 }
 
-// A bodyReader calls send with bytes [off, end) of a generation's body.
-type bodyReader func(ctx context.Context, ref bundle.Ref, off, end int, send func([]byte, bulksend.Extent) error) error
-
-func sendBody(w http.ResponseWriter, r *http.Request, c urlClaims, ranges []byteRange, readBody bodyReader) error {
+func sendBody(w http.ResponseWriter, r *http.Request, c urlClaims, ranges []byteRange, readBody cache.BodyReader) error {
 	read := func(wanted byteRange, send func([]byte, bulksend.Extent) error) error {
 		for _, part := range c.inBundle(wanted) {
 			if err := readBody(r.Context(), c.Ref, int(part.From), int(part.To), send); err != nil {
@@ -96,12 +95,16 @@ func sendBody(w http.ResponseWriter, r *http.Request, c urlClaims, ranges []byte
 	return out.Finish(read(ranges[0], out.Send))
 }
 
-// expect starts loading the URL's spans that lie after offset from in the bundle. A client asks for them a few at a
+// expect starts loading the URL's spans that start after its offset from. A client asks for them a few at a
 // time, and would otherwise wait for the hosts each time.
 func (s *Server) expect(ctx context.Context, c urlClaims, from int64) {
+	places, _ := c.places()
 	later := func(yield func(off, end int) bool) {
-		for _, r := range c.Spans {
-			if r.From > from && !yield(int(r.From), int(r.To)) {
+		for i, span := range c.Spans {
+			if places[i].From <= from {
+				continue
+			}
+			if off, end, err := s.stored(ctx, c.Ref, span); err != nil || !yield(off, end) { // the read that follows will report the error
 				return
 			}
 		}

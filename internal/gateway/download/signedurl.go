@@ -65,7 +65,7 @@ type urlClaims struct {
 	redirected bool // the URL's path names the encoding of a later generation; this field is not signed or sent
 }
 
-// chunkRange is chunks [Start, End) of a bundle, which are bytes [From, To) of one generation's body.
+// chunkRange is chunks [Start, End) of a bundle, which are bytes [From, To) of one generation's body, but see expandedFrom.
 type chunkRange struct {
 	_          struct{} `cbor:",toarray"`
 	Start, End int

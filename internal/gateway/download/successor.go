@@ -18,7 +18,10 @@ var errStoredAnew = api.Errorf(http.StatusGone, "the file has been stored anew s
 // wouldBreakOff reports whether the URL's generation is gone, and this gateway has cached only some of the bytes. An answer
 // would then start well and break off, and so would each of the client's retries.
 func (s *Server) wouldBreakOff(ctx context.Context, c urlClaims) bool {
-	if !slices.ContainsFunc(c.Spans, func(r chunkRange) bool { return !s.cache.Has(c.Ref, int(r.From), int(r.To)) }) {
+	if !slices.ContainsFunc(c.Spans, func(r chunkRange) bool {
+		off, end, err := s.stored(ctx, c.Ref, r)
+		return err != nil || !s.cache.Has(c.Ref, off, end)
+	}) {
 		return false
 	}
 	return s.isGone(ctx, c.Ref)

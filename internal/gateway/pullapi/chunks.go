@@ -87,30 +87,6 @@ func (c *call) usedChunks(f files.Located, bundle uint32) (recipe.Runs, error) {
 	return recipe.Merge(used), err
 }
 
-// frames sends a span's chunks as they are stored, which is as Xet frames.
-func (c *call) frames() error {
-	s, err := c.span()
-	if err != nil {
-		return err
-	}
-	stored := make(recipe.Runs, len(s.chunks))
-	for i, run := range s.chunks {
-		stored[i] = recipe.Run{From: s.table.Offset(run.From), To: s.table.Offset(run.To)}
-	}
-	c.cache.Expect(s.ref, func(yield func(off, end int) bool) {
-		for _, run := range stored[1:] {
-			if !yield(run.From, run.To) {
-				return
-			}
-		}
-	})
-	out := &api.Download{W: c.w, R: c.Request, Status: http.StatusOK, Header: bytesHeader(stored.Len())}
-	for i := 0; i < len(stored) && err == nil; i++ {
-		err = c.cache.Send(c.Request.Context(), s.ref, stored[i].From, stored[i].To, out.Send)
-	}
-	return out.Finish(err)
-}
-
 // fingerprints sends the fingerprint of each of a span's chunks.
 func (c *call) fingerprints() error {
 	s, err := c.span()

@@ -41,16 +41,18 @@ type Server struct {
 	dedup   *dedup.Finder
 	cached  *answers.Cache // recipes
 	patches *patcher
+	coder   *spanCoder
 	passes  *signed.Codec[pass] // nil unless GivePasses was called
 
 	stopping context.Context
 	stop     func()
 }
 
-// New returns a Server, which caches up to patchCacheSize bytes of the patches that it has made.
-func New(auth *api.Auth, c *cache.Cache, reader *fileread.Reader, finder *dedup.Finder, patchCacheSize int) *Server {
+// New returns a Server, which caches up to patchCacheSize bytes of the patches that it has made, and planesCacheSize of the
+// chunks that it has coded.
+func New(auth *api.Auth, c *cache.Cache, reader *fileread.Reader, finder *dedup.Finder, patchCacheSize, planesCacheSize int) *Server {
 	stopping, stop := context.WithCancel(context.Background())
-	return &Server{auth, c, reader, finder, answers.New(recipeCacheSize), newPatcher(reader, patchCacheSize), nil, stopping, stop}
+	return &Server{auth, c, reader, finder, answers.New(recipeCacheSize), newPatcher(reader, patchCacheSize), newSpanCoder(c.Read, planesCacheSize), nil, stopping, stop}
 }
 
 // Register adds the API to a gateway's public routes.

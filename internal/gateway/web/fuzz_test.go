@@ -115,7 +115,7 @@ func FuzzRequests(f *testing.F) {
 	hubAPI.Fallback = New(Config{Auth: auth, Files: rig.Store, Reader: rig.Reader, Operators: operators, SearchMemory: searchMemory})
 	mux := api.NewMux()
 	oauth.Register(mux, rig.Cluster)
-	pulls := pullapi.New(auth, rig.Cache, rig.Reader, rig.Dedup, 1<<20)
+	pulls := pullapi.New(auth, rig.Cache, rig.Reader, rig.Dedup, 1<<20, 1<<20)
 	pulls.GivePasses(rig.Secret)
 	pulls.Register(mux)
 	pulls.Release(mux, rollout.New(rig.Cluster, "gateway-0", "", 0))

@@ -13,6 +13,7 @@ import (
 	"granary/internal/catalog/remote"
 	"granary/internal/catalog/repos"
 	"granary/internal/catalog/storage"
+	"granary/internal/client/hubapi"
 	"granary/internal/clock"
 	"granary/internal/gateway/api"
 	"granary/internal/gateway/download"
@@ -119,6 +120,9 @@ func (s *Server) WriteToken(w http.ResponseWriter, r *http.Request, caller api.C
 		return err
 	}
 	t.setHeaders(w.Header().Set)
+	if s.cluster.Has(catalog.BundlesHavePlanes) {
+		w.Header().Set(hubapi.PlanesHeader, "true")
+	}
 	stop := s.keepAlive(w)
 	if s.senders.has(r, g) {
 		s.uploads.AwaitRoom(r.Context(), g.target())

@@ -63,6 +63,7 @@ type Set struct {
 func New(ctx context.Context, hub Hub, files []*File, recipes []recipe.Recipe, done *atomic.Int64) (*Set, error) {
 	s := &Set{hub: hub, offers: map[recipe.BundleID][]extent{}, done: done}
 	id := sha256.New()
+	id.Write([]byte(peering.WireForm))
 	// At least filesAtOnce files are hashed at a time, so parts are ordered by their file's group and then by their offset.
 	var groups []int
 	for i, target := range files {

@@ -1,18 +1,21 @@
-package patch
+package huffman
 
 import (
+	"encoding/binary"
 	"math"
 	"math/bits"
 
 	"github.com/klauspost/compress/fse"
 )
 
+var le = binary.LittleEndian
+
 // maxCodeLen is the length in bits of the longest code that Zstandard allows.
 const maxCodeLen = 11
 
-// huffmanEncoder writes what huff0 reads. huff0's own encoder took most of the time of a block, which has dozens of
+// encoder writes what huff0 reads. huff0's own encoder took most of the time of a block, which has dozens of
 // short streams. journal/patch-coder.md has the figures.
-type huffmanEncoder struct {
+type encoder struct {
 	counts   [256]uint32
 	lengths  [256]uint8
 	codes    [256]uint16
@@ -22,7 +25,7 @@ type huffmanEncoder struct {
 }
 
 // shrink returns the stored form of a piece, which lasts until the next call.
-func (e *huffmanEncoder) shrink(piece []byte) []byte {
+func (e *encoder) shrink(piece []byte) []byte {
 	e.countBytes(piece)
 	if int(e.counts[piece[0]]) == len(piece) {
 		return piece[:1]
@@ -59,7 +62,7 @@ func (e *huffmanEncoder) shrink(piece []byte) []byte {
 	return out
 }
 
-func (e *huffmanEncoder) countBytes(piece []byte) {
+func (e *encoder) countBytes(piece []byte) {
 	var counts [4][256]uint16 // With one table, each increment would wait for the last.
 	for ; len(piece) >= 4; piece = piece[4:] {
 		counts[0][piece[0]]++
@@ -76,7 +79,7 @@ func (e *huffmanEncoder) countBytes(piece []byte) {
 }
 
 // rarestFirst lists the symbols that occur. It sorts them by the top five bits of their counts, which takes one pass.
-func (e *huffmanEncoder) rarestFirst() (symbols [256]uint8, n int) {
+func (e *encoder) rarestFirst() (symbols [256]uint8, n int) {
 	var keys, present [256]uint8
 	var starts [256]uint16
 	for symbol, count := range &e.counts {
@@ -99,7 +102,7 @@ func (e *huffmanEncoder) rarestFirst() (symbols [256]uint8, n int) {
 }
 
 // chooseLengths builds Huffman's tree for two or more symbols, and then flattens what is too deep.
-func (e *huffmanEncoder) chooseLengths() (longest int) {
+func (e *encoder) chooseLengths() (longest int) {
 	symbols, n := e.rarestFirst()
 	// The leaves are nodes 0 to n-1. Inner nodes start at 257, and are made in the order of their weights too.
 	const firstInner = 257
@@ -154,7 +157,7 @@ func (e *huffmanEncoder) chooseLengths() (longest int) {
 }
 
 // assignCodes numbers the codes from the longest to the shortest, and by symbol within one length.
-func (e *huffmanEncoder) assignCodes(longest int) {
+func (e *encoder) assignCodes(longest int) {
 	var next [16]uint16
 	var first uint16
 	for length := longest; length > 0; length-- {
@@ -169,7 +172,7 @@ func (e *huffmanEncoder) assignCodes(longest int) {
 }
 
 // writeTable starts the output with the weights of all symbols but the last. It returns nil if they cannot be written.
-func (e *huffmanEncoder) writeTable(longest int) []byte {
+func (e *encoder) writeTable(longest int) []byte {
 	const maxPlain = 128
 	weights, last := e.out[256:512], 0
 	clear(weights)
@@ -196,7 +199,7 @@ func (e *huffmanEncoder) writeTable(longest int) []byte {
 }
 
 // appendBits appends the codes of the symbols, the last first, and then a bit that marks the end.
-func (e *huffmanEncoder) appendBits(out, symbols []byte) []byte {
+func (e *encoder) appendBits(out, symbols []byte) []byte {
 	var pending uint64
 	var used uint
 	at, i := uint(len(out)), len(symbols)
