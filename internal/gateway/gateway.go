@@ -154,9 +154,10 @@ func New(cfg Config) (g *Gateway, err error) {
 	mux := api.NewMux()
 	xet.Register(mux)
 	large.Register(mux)
-	pulls := pullapi.New(auth, g.cache, g.reader, g.finder, int(heap/32), int(heap/32+max(heap-leastHeap, 0)/8))
+	pulls := pullapi.New(auth, g.cache, g.reader, g.finder, int(heap/32))
 	g.pulls = pulls
 	pulls.GivePasses(cfg.Secret)
+	pulls.CodePlanes(int(heap/32 + max(heap-leastHeap, 0)/8))
 	pulls.Register(mux)
 	pulls.ServePatches(mux, cfg.Secret, g.pushed)
 	g.tracker = tracker.New(cfg.Cluster, cfg.Secret, cfg.TrustedProxies, max(heap-leastHeap, 0)/16)

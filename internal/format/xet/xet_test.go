@@ -182,6 +182,9 @@ func FuzzDecode(f *testing.F) {
 	for scheme := range GroupedLZ4 + 1 {
 		f.Add(e.Append(nil, bytes.Repeat([]byte("granary"), 40), scheme))
 	}
+	for _, chunk := range samples() {
+		f.Add(e.Append(nil, chunk, BytePlanes))
+	}
 	f.Fuzz(func(t *testing.T, frame []byte) {
 		chunk, err := d.Decode(frame)
 		if err != nil {

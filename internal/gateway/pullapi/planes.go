@@ -71,6 +71,9 @@ func newSpanCoder(read frameReader, capacity int) *spanCoder {
 		triedAt: must.Get(simplelru.NewLRU[spanKey, time.Time](rememberedSpans, nil))}
 }
 
+// CodePlanes gives the Server so many bytes for coded spans. Without any, it sends all frames as they are stored.
+func (s *Server) CodePlanes(capacity int) { s.coder = newSpanCoder(s.cache.Read, capacity) }
+
 // frames returns the span's chunks in shorter frames than the stored ones, or nil. Unless it fails, call done when they have been sent.
 func (c *spanCoder) frames(ctx context.Context, s span) (frames []byte, done func(), err error) {
 	key := spanKey{s.ref.Gen, xet.PlainSum([]byte(s.chunks.String()))}

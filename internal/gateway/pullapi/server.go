@@ -48,11 +48,10 @@ type Server struct {
 	stop     func()
 }
 
-// New returns a Server, which caches up to patchCacheSize bytes of the patches that it has made, and planesCacheSize of the
-// chunks that it has coded.
-func New(auth *api.Auth, c *cache.Cache, reader *fileread.Reader, finder *dedup.Finder, patchCacheSize, planesCacheSize int) *Server {
+// New returns a Server, which caches up to patchCacheSize bytes of the patches that it has made.
+func New(auth *api.Auth, c *cache.Cache, reader *fileread.Reader, finder *dedup.Finder, patchCacheSize int) *Server {
 	stopping, stop := context.WithCancel(context.Background())
-	return &Server{auth, c, reader, finder, answers.New(recipeCacheSize), newPatcher(reader, patchCacheSize), newSpanCoder(c.Read, planesCacheSize), nil, stopping, stop}
+	return &Server{auth, c, reader, finder, answers.New(recipeCacheSize), newPatcher(reader, patchCacheSize), newSpanCoder(c.Read, 0), nil, stopping, stop}
 }
 
 // Register adds the API to a gateway's public routes.
