@@ -15,7 +15,7 @@ func TestFloatsWithNoBaseAreSentStoredAndPulledAsBytePlanes(t *testing.T) {
 	p, weights := newPusher(t, c), newMaster(1, 5)
 	files := weights.saved(t, 2)
 	most := files.size() * 69 / 100
-	pullCold := func(from puller, most int64) { from.pull(files, most, repo, "--local-dir", t.TempDir()) }
+	pullCold := func(from puller, most int64) { from.pull(files, most, repo, "--no-peers", "--local-dir", t.TempDir()) }
 	coded := func() int64 { return int64(metric(t, c.Nodes("gateway"), "granary_gateway_coded_bytes_total")) }
 
 	p.push(most, repo, files.inFolder(t))
@@ -23,7 +23,8 @@ func TestFloatsWithNoBaseAreSentStoredAndPulledAsBytePlanes(t *testing.T) {
 		t.Errorf("%d bytes are stored as %d", files.size(), stored)
 	}
 	must(t, c.Sim("drop-caches"))
-	if pullCold(puller(p), most); coded() != 0 {
+	pullCold(puller(p), most)
+	if coded() != 0 {
 		t.Errorf("the gateways coded %d bytes that the trainer had", coded())
 	}
 	for _, version := range []string{"0.36", "current"} {
@@ -34,7 +35,7 @@ func TestFloatsWithNoBaseAreSentStoredAndPulledAsBytePlanes(t *testing.T) {
 		r.URL.RawQuery = strings.ReplaceAll(r.URL.RawQuery, hubapi.PlanesParameter+"=true", "")
 		hub.ServeHTTP(w, r)
 	})
-	if got := older.pull(files, anyAmount, repo, "--local-dir", t.TempDir()).Bytes.Hub; got < files.size() {
+	if got := older.pull(files, anyAmount, repo, "--no-peers", "--local-dir", t.TempDir()).Bytes.Hub; got < files.size() {
 		t.Errorf("a client that cannot read planes was sent only %d bytes", got)
 	}
 

@@ -55,7 +55,8 @@ func (r *run) encodeFrames() {
 	defer xet.Encoders.Put(encoder)
 	r.body = r.body[:0]
 	for _, c := range r.chunks {
-		if chunk := r.data[:c.Size]; r.planes {
+		chunk := r.data[:c.Size]
+		if r.planes {
 			r.body = encoder.AppendShortest(r.body, chunk)
 		} else {
 			r.body = encoder.Append(r.body, chunk, xet.ChooseScheme(chunk))

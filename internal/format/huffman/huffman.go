@@ -47,7 +47,8 @@ func PutPlain(dst, stream []byte) []byte {
 // Get fills stream from its pieces, which need not be trusted.
 func (h *Decoder) Get(r *fields.Reader, stream []byte) {
 	for piece := range slices.Chunk(stream, pieceLen) {
-		if got := h.GetPiece(r, piece); r.Failed {
+		got := h.GetPiece(r, piece)
+		if r.Failed {
 			return
 		} else if &got[0] != &piece[0] {
 			copy(piece, got)

@@ -37,7 +37,8 @@ func (e *Encoder) AppendShortest(dst, chunk []byte) []byte {
 	if !slices.ContainsFunc(planes[:], func(plane []byte) bool { return !isNoise(plane) }) {
 		return dst
 	}
-	if e.other = e.appendPlanes(e.other[:0], chunk, planes, payload); len(e.other) < len(dst)-start {
+	e.other = e.appendPlanes(e.other[:0], chunk, planes, payload)
+	if len(e.other) < len(dst)-start {
 		return append(dst[:start], e.other...)
 	}
 	return dst

@@ -29,7 +29,8 @@ func (c *call) frames() error {
 		}
 	})
 	read, runs := cache.BodyReader(c.cache.Send), stored
-	switch hasPlanes, readsPlanes := s.table.HasPlanes(0, s.table.Chunks()), c.Request.URL.Query().Get(hubapi.PlanesParameter) == "true"; {
+	hasPlanes, readsPlanes := s.table.HasPlanes(0, s.table.Chunks()), c.Request.URL.Query().Get(hubapi.PlanesParameter) == "true"
+	switch {
 	case hasPlanes && !readsPlanes:
 		offsets := s.table.ExpandedOffsets()
 		read, runs = read.Expanded(s.table), s.within(func(i int) int { return offsets[i] })

@@ -162,7 +162,8 @@ func (c *spanCoder) code(ctx context.Context, s span) ([]byte, error) {
 	for _, run := range s.chunks {
 		if err := c.read(ctx, s.ref, run.From, run.To, func(frames []byte) (err error) {
 			bulksend.InTurn(func() { out, err = xet.Shorten(out, frames) })
-			if stored += len(frames); err == nil && stored >= trialLen && !gains() {
+			stored += len(frames)
+			if err == nil && stored >= trialLen && !gains() {
 				return errNoGain
 			}
 			return err

@@ -12,8 +12,12 @@ import (
 	"granary/internal/format/bundle"
 	"granary/internal/format/recipe"
 	"granary/internal/format/xet"
+	"granary/internal/gateway/bulksend"
 	"granary/internal/gateway/ingest/ingesttest"
 )
+
+// The turns are shared by the whole process, so they must not be made within one test's bubble.
+func init() { bulksend.InTurn(func() {}) }
 
 const testSpanLen = 1 << 20
 
@@ -64,7 +68,8 @@ func TestACrowdHasASpanCodedOnceWithinTheCodersMemory(t *testing.T) {
 				}
 			})
 		}
-		if crowd.Wait(); r.bytes != testSpanLen {
+		crowd.Wait()
+		if r.bytes != testSpanLen {
 			t.Errorf("the crowd had %d bytes coded", r.bytes)
 		}
 		_, firstSent, _ := r.ask(1)
@@ -77,7 +82,8 @@ func TestACrowdHasASpanCodedOnceWithinTheCodersMemory(t *testing.T) {
 			t.Errorf("the third span did not replace the first, or that was coded again: %d bytes were", r.bytes)
 		}
 		secondSent()
-		if time.Sleep(triedAgainAfter); !r.isCoded(1) {
+		time.Sleep(triedAgainAfter)
+		if !r.isCoded(1) {
 			t.Error("a much later server got the stored frames")
 		}
 	})
