@@ -116,6 +116,7 @@ func FuzzRequests(f *testing.F) {
 	mux := api.NewMux()
 	oauth.Register(mux, rig.Cluster)
 	pulls := pullapi.New(auth, rig.Cache, rig.Reader, rig.Dedup, 1<<20)
+	pulls.CodePlanes(8 << 20)
 	pulls.GivePasses(rig.Secret)
 	pulls.Register(mux)
 	pulls.Release(mux, rollout.New(rig.Cluster, "gateway-0", "", 0))
