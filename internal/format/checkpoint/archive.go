@@ -67,6 +67,16 @@ func isCutArchive(file io.ReaderAt, size int64) (bool, error) {
 	return d.lacksStorage(blocksAt(file, size, nameEnd+int64(littleEndian(start[28:30])), maxListing))
 }
 
+// IsProgram reports whether a file is TorchScript, which has a model's code beside its tensors.
+func IsProgram(file io.ReaderAt, size int64) (bool, error) {
+	_, end, err := readEnds(file, size, maxArchiveComment)
+	if err != nil || end == nil {
+		return false, err
+	}
+	d, err := readDirectory(file, size, end)
+	return d != nil && d.hasCode, err
+}
+
 // readEnds returns an archive's first bytes, and its last ones up to the end of the record that ends it. end is nil if there is no
 // such record, and both are if the file is no archive.
 func readEnds(file io.ReaderAt, size, maxComment int64) (start, end []byte, _ error) {
@@ -100,6 +110,7 @@ func blocksAt(file io.ReaderAt, size, offset, length int64) *bufio.Reader {
 type directory struct {
 	storages   []uint64 // their keys, in order
 	hasID      bool     // which only torch writes
+	hasCode    bool     // torch.load tells TorchScript by the same record
 	hasContent bool     // beside the closingRecords
 }
 
@@ -138,6 +149,7 @@ func (d *directory) add(name string) {
 		}
 	}
 	d.hasID = d.hasID || name == ".data/serialization_id"
+	d.hasCode = d.hasCode || name == "constants.pkl"
 	d.hasContent = d.hasContent || !slices.Contains(closingRecords, name)
 }
 

@@ -14,13 +14,13 @@ import (
 const mostOpened = 32
 
 // leftOver returns a clause that names such weights, or "".
-func leftOver(sets []weightSet, r Revision) (string, error) {
+func leftOver(sets []weightSet, files map[string]Age, r Revision) (string, error) {
 	folders := map[string][]weightSet{}
 	for _, s := range sets {
 		folders[path.Dir(s.names[0])] = append(folders[path.Dir(s.names[0])], s)
 	}
 	for _, dir := range slices.Sorted(maps.Keys(folders)) {
-		f := &weightsFolder{Revision: r, adapters: map[string]bool{}, rivals: map[string][]weightSet{}}
+		f := &weightsFolder{Revision: r, files: files, adapters: map[string]bool{}, rivals: map[string][]weightSet{}}
 		for _, s := range slices.SortedStableFunc(slices.Values(folders[dir]), func(a, b weightSet) int { return cmp.Compare(b.Written, a.Written) }) {
 			f.add(s)
 		}
@@ -39,8 +39,9 @@ func leftOver(sets []weightSet, r Revision) (string, error) {
 // weightsFolder is the weights that lie in one folder.
 type weightsFolder struct {
 	Revision
-	// rivals has the sets that may take the place of older ones, the newest first. An export does not. An archive of torch may be
-	// one, so it is listed under its format, and counts only against that. The others are under "".
+	files map[string]Age // of all folders
+	// rivals has the sets that may take the place of older ones, the newest first. An export does not. An archive of torch is listed
+	// under its format, and under UsualFormat, and counts only against those. The others are under "".
 	rivals   map[string][]weightSet
 	largest  int64
 	hasModel bool            // by the files' names
@@ -53,7 +54,7 @@ func (f *weightsFolder) add(s weightSet) {
 	if format := Format(s.names[0]); format == UsualFormat || format == distributedShard {
 		f.rivals[""] = append(f.rivals[""], s)
 	} else if endings[format].isTorch {
-		f.rivals[format] = append(f.rivals[format], s)
+		f.rivals[format], f.rivals[UsualFormat] = append(f.rivals[format], s), append(f.rivals[UsualFormat], s)
 	}
 }
 
@@ -62,9 +63,9 @@ func (f *weightsFolder) leftBehindBy(old weightSet) (*weightSet, error) {
 	for _, format := range []string{"", Format(old.names[0])} {
 		for len(f.rivals[format]) > 0 && old.isBefore(f.rivals[format][0].Age) {
 			newer := f.rivals[format][0]
-			if isAdapter, err := f.isAdapter(newer); err != nil {
+			if isModel, err := f.isModel(newer, format); err != nil {
 				return nil, err
-			} else if isAdapter {
+			} else if !isModel {
 				f.rivals[format] = f.rivals[format][1:]
 			} else if isLeft, err := f.isLeftBy(old, newer); err != nil || isLeft {
 				return &newer, err
@@ -74,6 +75,20 @@ func (f *weightsFolder) leftBehindBy(old weightSet) (*weightSet, error) {
 		}
 	}
 	return nil, nil //nolint:nilnil // Most weights are not left behind.
+}
+
+// isModel reports whether one of the rivals of a format can take the place of a model. Beside the usual formats, an archive that is
+// much smaller is an addition, and TorchScript is an export.
+func (f *weightsFolder) isModel(s weightSet, format string) (bool, error) {
+	if format == UsualFormat {
+		if s.Size < f.largest/10 {
+			return false, nil
+		} else if isProgram, err := f.IsProgram(s.names[0]); err != nil || isProgram {
+			return false, err
+		}
+	}
+	isAdapter, err := f.isAdapter(s)
+	return !isAdapter, err
 }
 
 // isLeftBy reports whether old is a model that the push of a newer one has left behind.
@@ -86,10 +101,10 @@ func (f *weightsFolder) isLeftBy(old, newer weightSet) (bool, error) {
 	since := newer.Age
 	if endings[Format(newer.names[0])].isTorch && digits.ReplaceAllString(old.names[0], "0") == digits.ReplaceAllString(newer.names[0], "0") {
 		// They may be the files of two ranks, which push apart. But then each is written between two versions of the other,
-		// and both grow if the model is cut into fewer pieces.
+		// and both grow if the model is cut into fewer pieces. A file that has replaced none shows no such turns.
 		replaced, err := f.Replaced(newer.names[0])
 		isResharded := isAbout(replaced.Size, old.Size) && !isAbout(replaced.Size, newer.Size)
-		if err != nil || replaced.Written == 0 || replaced.isBefore(old.Age) && !isResharded {
+		if err != nil || replaced.Written != 0 && replaced.isBefore(old.Age) && !isResharded {
 			return false, err
 		}
 		if old.isBefore(replaced) { // Its rank may have sent the same bytes again.
@@ -100,7 +115,11 @@ func (f *weightsFolder) isLeftBy(old, newer weightSet) (bool, error) {
 		return false, err
 	}
 	isAdapter, err := f.isAdapter(old)
-	return !isAdapter, err
+	if err != nil || isAdapter || !old.isSafetensors() || !endings[Format(newer.names[0])].isTorch {
+		return !isAdapter, err
+	}
+	same, err := old.isConvertedTo(newer, f.files, f.Revision)
+	return !same, err
 }
 
 // isAbout reports whether two sizes differ by a tenth at most.

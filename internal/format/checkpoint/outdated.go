@@ -42,9 +42,14 @@ func (s weightSet) hides(newer weightSet, files map[string]Age, r Revision) (boo
 	case !s.isSafetensors() || s.Served && newer.Served:
 		return false, nil
 	}
-	config, exists := files[path.Join(path.Dir(s.names[0]), "config.json")]
-	same, err := r.Converted(s.names, newer.names, exists && config.Written <= s.Written)
+	same, err := s.isConvertedTo(newer, files, r)
 	return !same, err
+}
+
+// isConvertedTo reports whether some archives of torch hold the same model as these safetensors.
+func (s weightSet) isConvertedTo(archives weightSet, files map[string]Age, r Revision) (bool, error) {
+	config, exists := files[path.Join(path.Dir(s.names[0]), "config.json")]
+	return r.Converted(s.names, archives.names, exists && config.Written <= s.Written)
 }
 
 // Revision answers what Outdated needs to know beyond the ages of the files.
@@ -56,6 +61,8 @@ type Revision interface {
 	Named(by Age, name string) (bool, error)
 	// Replaced returns the age of the version that a file took the place of. It is zero if none is known.
 	Replaced(name string) (Age, error)
+	// IsProgram is the function of that name, for a file.
+	IsProgram(name string) (bool, error)
 	// Tensors lists the names of a file's tensors, or none if its format does not show them.
 	Tensors(name string) ([]string, error)
 }
@@ -67,7 +74,7 @@ func Outdated(files map[string]Age, r Revision) (string, error) {
 	if clause, err := hidden(sets, files, r); clause != "" || err != nil {
 		return clause, err
 	}
-	return leftOver(sets, r)
+	return leftOver(sets, files, r)
 }
 
 // hidden names weights that a loader prefers to newer ones, even if the last push has sent them again.

@@ -17,6 +17,8 @@ func (byNames) Converted(safetensors, _ []string, configured bool) (bool, error)
 func (byNames) Named(_ Age, name string) (bool, error) { return strings.Contains(name, "named"), nil }
 func (r byNames) Replaced(string) (Age, error)         { return r.replaced, nil }
 
+func (byNames) IsProgram(name string) (bool, error) { return strings.Contains(name, "traced"), nil }
+
 func (byNames) Tensors(name string) ([]string, error) {
 	if strings.Contains(name, "peft") {
 		return []string{"embed.weight", "q.lora_A.weight", "q.lora_B.weight"}, nil
@@ -32,7 +34,7 @@ func TestARanksFileIsLeftOverIfItHasMissedAStep(t *testing.T) {
 		size            int64
 		isLeftOver      bool
 	}{
-		"the ranks' first step":            {Age{}, Age{1, false, 0, 50}, 50, false},
+		"the ranks' first step":            {Age{}, Age{1, false, 0, 50}, 50, true},
 		"ranks push apart":                 {Age{1, false, 0, 50}, Age{2, false, 0, 50}, 50, false},
 		"and have grown":                   {Age{1, false, 0, 50}, Age{2, false, 0, 99}, 99, false},
 		"stages of different sizes":        {Age{1, false, 0, 99}, Age{2, false, 0, 50}, 99, false},
@@ -86,7 +88,13 @@ func TestOutdatedNamesOnlyOldWeightsThatALoaderWouldUse(t *testing.T) {
 		"adapters one by one":                   {map[string]Age{"a-peft.safetensors": sized(old, 20), "b-peft.safetensors": sized(fresh, 20)}, ""},
 		"the same, in a format that hides them": {map[string]Age{"lora_best.pt": sized(old, 20), "lora_last.pt": sized(fresh, 20)}, ""},
 		"an adapter hides no leftover":          {map[string]Age{"m.safetensors": old, single: fresh, "lora-peft.safetensors": {3, false, 0, 0}}, "m.safetensors"},
-		"archives of ranks one by one":          {map[string]Age{"consolidated.00.pth": old, "consolidated.01.pth": fresh}, ""},
+		"archives of ranks one by one":          {map[string]Age{"consolidated.00.pth": old, "consolidated.01.pth": fresh}, "consolidated.00"},
+		"numbered steps":                        {map[string]Age{"model_100.pt": served, "model_200.pt": fresh}, "model_100"},
+		"an archive over safetensors":           {map[string]Age{single: served, "model.pt": fresh}, single},
+		"an archive over a .bin":                {map[string]Age{bin: old, "last.ckpt": fresh}, bin},
+		"an export hides no such archive":       {map[string]Age{single: old, "model.pt": fresh, "traced.pt": {3, false, 0, 0}}, single},
+		"an archive of the same model":          {map[string]Age{converted + single: old, converted + "model.pt": fresh}, ""},
+		"a small archive":                       {map[string]Age{single: sized(old, 900), "value_head.pt": sized(fresh, 20)}, ""},
 		"a state and an adapter as archives":    {map[string]Age{"model.pt": sized(old, 900), "optimizer.pt": fresh, "lora.pt": sized(fresh, 20)}, ""},
 		"an export":                             {map[string]Age{single: old, "model.onnx": fresh}, ""},
 		"an earlier model's export":             {map[string]Age{"model.onnx": old, single: fresh}, "onnx"},

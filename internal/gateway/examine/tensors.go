@@ -97,6 +97,15 @@ func TensorNames(ctx context.Context, file Weights, isSafetensors bool) ([]strin
 	return slices.Collect(maps.Keys(found)), err
 }
 
+// IsProgram is checkpoint.IsProgram for a stored file.
+func IsProgram(ctx context.Context, file Weights) (bool, error) {
+	if err := memory.Use(ctx, listingMemory); err != nil {
+		return false, err
+	}
+	defer memory.Done(ctx, listingMemory)
+	return checkpoint.IsProgram(&listed{ranges: ranges{ctx: ctx, send: file.Send}, size: file.Size}, file.Size)
+}
+
 // aliasesIn returns all the names of each tensor that has several in its archive, by each of them.
 func aliasesIn(archives map[string]tensor) map[string][]string {
 	type place struct {

@@ -103,6 +103,14 @@ func (c *candidate) Tensors(name string) ([]string, error) {
 	return examine.TensorNames(c.reader.Request.Context(), file[0], checkpoint.IsSafetensors(name))
 }
 
+func (c *candidate) IsProgram(name string) (bool, error) {
+	file, err := c.open(name)
+	if err != nil {
+		return false, err
+	}
+	return examine.IsProgram(c.reader.Request.Context(), file[0])
+}
+
 func (c *candidate) open(paths ...string) (all []examine.Weights, _ error) {
 	for _, path := range paths {
 		e, err := c.reader.Stat(c.at, path)

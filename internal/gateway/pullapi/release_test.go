@@ -1,6 +1,7 @@
 package pullapi
 
 import (
+	"archive/zip"
 	"bytes"
 	"cmp"
 	"encoding/binary"
@@ -161,7 +162,7 @@ func TestAnUploadOfSeveralCommitsMustNameOlderWeights(t *testing.T) {
 func TestRanksMayPushApartButLeaveNoFileBehind(t *testing.T) {
 	const first, second = "consolidated.00.pth", "consolidated.01.pth"
 	// Each word is a push, with the step of each rank's file, or a dash if it does not have that.
-	for pushes, passes := range map[string]bool{"1- -1": true, "1- -1 -2 2-": true, "11 2- -2": true, "1- -1 2- -1 3-": true, "11 2-": false, "1- -1 2- 3-": false} {
+	for pushes, passes := range map[string]bool{"1- -1": false, "1- -1 11": true, "1- -1 -2 2-": true, "11 2- -2": true, "1- -1 2- -1 3-": true, "11 2-": false, "1- -1 2- 3-": false} {
 		t.Run(pushes, func(t *testing.T) {
 			r := newReleaser(t)
 			for push := range strings.FieldsSeq(pushes) {
@@ -180,6 +181,26 @@ func TestRanksMayPushApartButLeaveNoFileBehind(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestANewerArchiveLeavesSafetensorsBehindUnlessItIsTorchScript(t *testing.T) {
+	r := newReleaser(t)
+	put := func(path string, records ...string) {
+		var file bytes.Buffer
+		archive := zip.NewWriter(&file)
+		for _, name := range records {
+			must.Get(archive.Create("model/" + name))
+		}
+		must.Do(archive.Close())
+		r.change(trees.Change{Path: path, Kind: trees.Inline, Content: file.Bytes()})
+	}
+	r.commit(0, "model.safetensors")
+	put("model.pt", "data.pkl", "constants.pkl")
+	if status, text := r.release(false); status != 200 {
+		t.Errorf("%d %s", status, text)
+	}
+	put("model.pt", "data.pkl")
+	r.needsForce("did not name")
 }
 
 func TestTensorsTellAnAdapterFromAMergedModel(t *testing.T) {

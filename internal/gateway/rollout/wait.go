@@ -52,7 +52,7 @@ func (q Quorum) of(followers int) int {
 type Wait struct {
 	Commit   string
 	Prepares bool
-	IsNewTag bool // the release has created the tag, so it needs no follower
+	IsNewTag bool // the release has created the tag, so it needs no follower unless MinReady asks for some
 	Timeout  time.Duration
 	MinReady Quorum
 
@@ -68,6 +68,8 @@ func (w *Wait) Fleet(s TagStatus) (Fleet, error) {
 	}
 	return s.Live, nil
 }
+
+func (w *Wait) needsFollower() bool { return !w.IsNewTag || w.MinReady != Quorum{} }
 
 // hasQuorum reports whether MinReady is set and met, even if the followers that may be missing all lack the commit.
 func (w *Wait) hasQuorum(s TagStatus, fleet Fleet) bool {
@@ -85,7 +87,7 @@ func (w *Wait) IsOver(s TagStatus, waited time.Duration) bool {
 		w.lastBusy = waited
 	}
 	mayBegin := fleet.States[Behind] > fleet.Overdue && waited-w.lastBusy < beginWithin ||
-		(fleet.Overdue > 0 || fleet.Followers == 0 && !w.IsNewTag) && waited < appearWithin
+		(fleet.Overdue > 0 || fleet.Followers == 0 && w.needsFollower()) && waited < appearWithin
 	// Servers that a count still lacks may be starting, or may take the place of those that were lost.
 	mayBegin = mayBegin || fleet.Finished()+fleet.States[progress.Failed] < w.MinReady.count && waited-w.lastBusy < beginWithin
 	return err != nil || w.hasQuorum(s, fleet) || !isBusy && !mayBegin || waited > w.Timeout && !s.Partial || waited > w.Timeout+beginWithin
@@ -105,7 +107,7 @@ func (w *Wait) Verdict(s TagStatus) error {
 		return fmt.Errorf("%s did not finish: %s", english.Plural(lacking, "follower", ""), fleet.laggards())
 	case s.Partial:
 		return fmt.Errorf("cannot tell how far the followers are, since %s", s.WhyPartial())
-	case fleet.Followers == 0 && !w.IsNewTag:
+	case fleet.Followers == 0 && w.needsFollower():
 		return fmt.Errorf("no server follows %s, so none has taken %.12s: start `granary pull %s --revision %[1]s --follow`, or leave out --wait",
 			s.Tag, w.Commit, s.Repo)
 	}

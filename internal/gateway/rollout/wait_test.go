@@ -553,6 +553,16 @@ func TestAQuorumCountsAllWhoMayLackTheCommit(t *testing.T) {
 	}
 }
 
+func TestANewTagWithNoFollowersMeetsNoQuorum(t *testing.T) {
+	for quorum, passes := range map[Quorum]bool{{}: true, {count: 1}: false, {percent: 90}: false} {
+		wait := Wait{Commit: "new", IsNewTag: true, Timeout: time.Hour, MinReady: quorum}
+		s := TagStatus{Live: Fleet{Commit: "new"}}
+		if err := wait.Verdict(s); (err == nil) != passes || wait.IsOver(s, 0) != passes || !wait.IsOver(s, time.Minute) {
+			t.Errorf("%+v: %v", quorum, err)
+		}
+	}
+}
+
 func TestOnlyTheFirstWaitGivesADeadServerItsTimeToBegin(t *testing.T) {
 	inWorlds(t, 4, func(w *world) {
 		w.machines[0].fate = "killed"

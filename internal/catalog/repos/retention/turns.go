@@ -3,11 +3,12 @@ package retention
 // This file keeps more for uploads to different folders that take turns. They may be models of their own, or the pieces of one
 // checkpoint, and while they keep their turns that makes no difference. Once one misses its turn, nothing shows which of the later
 // pieces belong to one step. So the last rounds before that stay, until two later runs of turns have each been as long.
-// That keeps about 2 ln(n) of n runs.
+// That keeps about 2 ln(n) of n runs. Turns in a fixed order and in any order are judged apart, since each shows misses that the other hides.
 
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 )
 
@@ -17,7 +18,7 @@ type turn struct {
 	seat *series
 }
 
-// run is uploads that have come round in the same order, at least twice.
+// run is uploads that have come round at least twice.
 type run struct {
 	turns  []turn
 	period int // the uploads in a round
@@ -41,8 +42,8 @@ func turnsOf(commits []*node) (all []turn) {
 	return all
 }
 
-// runsOf returns the runs that have ended, and the rounds of the one that has not.
-func runsOf(turns []turn) (ended []run, going int) {
+// runsInOrder returns the runs in a fixed order that have ended, and the rounds of the one that has not.
+func runsInOrder(turns []turn) (ended []run, going int) {
 	last := map[*series]int{}
 	period, repeats := 0, 0
 	for i, t := range turns {
@@ -65,9 +66,39 @@ func runsOf(turns []turn) (ended []run, going int) {
 	return ended, going
 }
 
+// runsInAnyOrder is runsInOrder for ranks that finish as they may. A round ends before the first upload that comes for a second time.
+// It takes three rounds, since any change of layout and back looks like two.
+func runsInAnyOrder(turns []turn) (ended []run, going int) {
+	var before map[*series]bool
+	round := map[*series]bool{}
+	for i, t := range turns {
+		if round[t.seat] {
+			if !maps.Equal(round, before) {
+				period, end := len(before), i-len(round)
+				if period > 1 && going > 2 {
+					ended = append(ended, run{turns[end-going*period : end], period})
+				}
+				going = 0
+			}
+			before, round = round, map[*series]bool{}
+			going++
+		}
+		round[t.seat] = true
+	}
+	if len(before) < 2 {
+		return ended, 0
+	}
+	return ended, going
+}
+
 // keepTurns keeps the last rounds of the runs that have ended, and adds them to the doubt.
 func (w *lastWalk) keepTurns(stretch stretch, doubt *Doubt) {
 	turns := turnsOf(stretch.commits)
+	w.keepRuns(turns, runsInOrder, doubt)
+	w.keepRuns(turns, runsInAnyOrder, doubt)
+}
+
+func (w *lastWalk) keepRuns(turns []turn, runsOf func([]turn) ([]run, int), doubt *Doubt) {
 	ended, longest := runsOf(turns)
 	secondLongest, why := 0, ""
 	for _, r := range slices.Backward(ended) {
