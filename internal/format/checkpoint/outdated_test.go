@@ -92,7 +92,7 @@ func TestOutdatedNamesOnlyOldWeightsThatALoaderWouldUse(t *testing.T) {
 		"numbered steps":                        {map[string]Age{"model_100.pt": served, "model_200.pt": fresh}, "model_100"},
 		"an archive over safetensors":           {map[string]Age{single: served, "model.pt": fresh}, single},
 		"an archive over a .bin":                {map[string]Age{bin: old, "last.ckpt": fresh}, bin},
-		"an export hides no such archive":       {map[string]Age{single: old, "model.pt": fresh, "traced.pt": {3, false, 0, 0}}, single},
+		"an export hides no such archive":       {map[string]Age{single: old, "last.ckpt": fresh, "traced.pt": {3, false, 0, 0}}, single},
 		"an archive of the same model":          {map[string]Age{converted + single: old, converted + "model.pt": fresh}, ""},
 		"a small archive":                       {map[string]Age{single: sized(old, 900), "value_head.pt": sized(fresh, 20)}, ""},
 		"a state and an adapter as archives":    {map[string]Age{"model.pt": sized(old, 900), "optimizer.pt": fresh, "lora.pt": sized(fresh, 20)}, ""},
