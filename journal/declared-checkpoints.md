@@ -104,3 +104,28 @@ The first row is one history, byte for byte, and an earlier tester had rightly r
 | The same, until two later runs of turns have each been as long | **Chosen.** Of n runs about 2 ln(n) stay, and a long healthy run outlasts the short ones that failures make by chance |
 
 It needs two whole rounds in one order first. Ranks that finish in any order show no turns, and need `--part`.
+
+### Ranks that finish in any order
+
+Such ranks showed no turns, so they had no margin. They do show rounds: cut the history before each upload that comes for a second time, and a healthy job's cuts all have the same uploads.
+Those runs are now kept like the ones in a fixed order. It reads no name, and can only keep more. It needs three rounds, since two kept an upload too many after a resharding and back.
+
+We played 30 jobs for each cell: five whole steps, and then twelve with a random part of the ranks. The table counts the jobs that lost their last whole step, before and after, under `--last` 1, 2 and 3. It was measured when two rounds were enough.
+
+| Ranks | 1 | 2 | 3 |
+|---|---|---|---|
+| 2 | 16, 11 | 10, 5 | 7, 3 |
+| 3 | 27, 9 | 18, 2 | 16, 2 |
+| 4 | 30, 7 | 29, 2 | 27, 0 |
+| 8 | 30, 0 | 29, 0 | 23, 0 |
+
+What is left is broken steps that add up to whole rounds. That history is a healthy job's, byte for byte, and each of its uploads is a declared checkpoint. Only `--part` or a tag says more.
+
+## Two exceptions that released old weights
+
+| Passed | Because | Now | Price |
+|---|---|---|---|
+| `model_100.pt` beside a later `model_200.pt` | Names that differ only in digits were taken for the ranks' first step. That was a guess from names | Refused, unless the newer file's earlier version shows that the two take turns | Ranks that push apart need one push of both, or `--force`, to release their first step |
+| Safetensors beside a later `.pt` | Any archive of torch might be an export | Refused, unless its bytes show an adapter, the same model or TorchScript, or it has under a tenth of the size | A conversion that renames and permutes tensors must be pushed with its original |
+
+Comparing tensors would not have told ranks from steps: the files of tensor-parallel ranks have the same names and shapes too.

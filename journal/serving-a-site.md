@@ -1,0 +1,44 @@
+# A follower serves its site
+
+## The problem
+
+A site's stock clients each took every step whole over its link. The best cache in front of them still carried one whole copy, which a tester (a model) measured at 360 times the patch.
+A follower at the site has the files for the price of the patch. The question was how it can hand them out without ever answering in the hub's place.
+
+## Who decides
+
+| Option | Why not |
+|---|---|
+| The follower answers lookups from its listing, and caches tokens' rights | Its answers are older than the hub's, and access is written twice |
+| It sends a HEAD for each GET | The hub answers them differently on purpose: the HEAD of a purged file succeeds, and only a GET is checked for mixing two versions |
+| It sends the GET, and hangs up after the headers | Each wastes a window of bytes and a connection, and makes the hub read the file |
+| **It sends the GET with `Granary-Omit`** | **Chosen.** The hub runs the same code to its last line, and then names the SHA-256 and the range in place of sending them |
+
+So the follower parses no range or condition and knows no user. The package is never given its token. If it has waited over a second for the file, it asks the hub again.
+
+The hub builds URLs from `Host`, also inside JSON. Passing on the client's `Host` breaks a load balancer that routes by name, so the follower gives its address in a header of its own.
+
+## Xet
+
+With a Xet hash the client asks for compressed chunks of bundles, which the follower does not have. It could invent bundles over its files, but a reconstruction's hashes would then be false, and nothing promises that clients will never check them.
+So it removes the hashes of the files that it has or expects, from listings and HEADs. The price is that a file over 50 GB, which the client fetches only by Xet, still crosses the link for each client.
+
+## Waiting
+
+The stock client gives a GET 10 s. Redirects to the same URL buy only 20 turns. Interim answers restart its timer, but 0.36 skips only `100 Continue`, and Node takes that one for an error. So only the stock client gets them, every 4 s.
+
+A client can hear of a commit before the follower does. For a commit that it does not know, the follower therefore asks for its own head before it passes a download on.
+A commit that it skips, because steps come faster than it pulls, comes from the hub.
+
+## Damage
+
+The first design compared the file's CRC at the end of a download, and broke the connection. But the stock client then resumes, keeps the bad bytes and hashes nothing.
+So a file's first reader has it read once, which confirms the CRC from the pull and notes one for every 256 KiB. Each block is checked before it is sent. That rules out `sendfile`, as TLS does anyway.
+
+## nginx
+
+`--serve` does not replace a cache wholly, since it holds one repository. The recipe lacked `proxy_cache_lock`, and left the access check to the reader.
+Four cold clients of a 96 MiB file, through Debian's nginx 1.22 and a link of 25 MB/s, took 3.3 copies in 20 s without the lock, and 1.00 in 8.6 s with it. A cached URL answered 404 once its repository was private, and 401 once its user was disabled.
+
+## Figures
+
