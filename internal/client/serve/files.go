@@ -107,10 +107,12 @@ type bodyWriter struct {
 }
 
 func (w bodyWriter) Write(p []byte) (int, error) {
+	client := http.NewResponseController(w.ResponseWriter)
+	_ = client.SetWriteDeadline(time.Now().Add(stallLimit)) // It fails only if the connection is gone.
+	defer func() { _ = client.SetWriteDeadline(time.Time{}) }()
 	if !w.x.sendsOwnBytes {
 		return w.ResponseWriter.Write(p)
 	}
-	_ = http.NewResponseController(w.ResponseWriter).SetWriteDeadline(time.Now().Add(stallLimit)) // It fails only if the connection is gone.
 	return len(p), bulksend.Send(w.x.r.Context(), w.ResponseWriter, p, bulksend.Extent{})
 }
 

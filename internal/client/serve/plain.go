@@ -19,9 +19,6 @@ import (
 	"granary/internal/must"
 )
 
-// maxListing is far more than one page of a listing takes.
-const maxListing = 64 << 20
-
 func (x *exchange) headPlain(out *http.Request, path string) (*http.Response, error) {
 	resp, err := x.ask(out)
 	if err != nil || resp.StatusCode != http.StatusOK || resp.Header.Get("X-Xet-Hash") == "" || resp.ContentLength > hubapi.MaxPlainDownload {
@@ -53,7 +50,7 @@ func (x *exchange) listPlain(out *http.Request, commit string) (*http.Response, 
 		return resp, err
 	}
 	defer resp.Body.Close()
-	page, err := io.ReadAll(io.LimitReader(resp.Body, maxListing))
+	page, err := io.ReadAll(resp.Body)
 	if err != nil {
 		return nil, err
 	}

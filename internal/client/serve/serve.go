@@ -11,6 +11,7 @@
 package serve
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"crypto/rand"
@@ -31,9 +32,12 @@ import (
 	"granary/internal/pool"
 )
 
-// The hub has this long to begin its answer to a HEAD, and to another read of files or listings. The stock client gives
+// The hub has this long to answer a HEAD, and another lookup or the start of a download. The stock client gives
 // a HEAD 10 s, and then silently uses its old copy. deploy/haproxy.cfg has the same limits.
 const headLimit, readLimit = 7 * time.Second, 50 * time.Second
+
+// maxLookup is far more than a page of a listing takes, or the description of the largest repository.
+const maxLookup = 256 << 20
 
 var errSilent = errors.New("it has not answered in time")
 
@@ -109,7 +113,8 @@ func (x *exchange) RoundTrip(out *http.Request) (*http.Response, error) {
 	return x.ask(out)
 }
 
-// ask sends a request to the hub. It fails if what answers is only a load balancer that has no gateway.
+// ask sends a request to the hub. The stock client uses its old copy if a lookup gets a load balancer's error, or breaks off. So ask
+// fails for the first, and reads a lookup's whole answer before the client gets any.
 func (x *exchange) ask(out *http.Request) (*http.Response, error) {
 	ctx, cancel := context.WithCancelCause(out.Context())
 	context.AfterFunc(out.Context(), func() { cancel(nil) })
@@ -121,10 +126,18 @@ func (x *exchange) ask(out *http.Request) (*http.Response, error) {
 	if err != nil {
 		return nil, cmp.Or(context.Cause(ctx), err)
 	}
-	if api.IsLookup(x.r) && resp.Header.Get("X-Request-Id") == "" && (resp.StatusCode >= 500 || resp.StatusCode == http.StatusTemporaryRedirect) {
-		resp.Body.Close()
+	if !api.IsLookup(x.r) {
+		return resp, nil
+	}
+	defer resp.Body.Close()
+	if resp.Header.Get("X-Request-Id") == "" && (resp.StatusCode >= 500 || resp.StatusCode == http.StatusTemporaryRedirect) {
 		return nil, errors.New("no gateway has answered")
 	}
+	body, err := io.ReadAll(http.MaxBytesReader(nil, resp.Body, maxLookup))
+	if err != nil {
+		return nil, cmp.Or(context.Cause(ctx), err)
+	}
+	resp.Body = io.NopCloser(bytes.NewReader(body))
 	return resp, nil
 }
 
