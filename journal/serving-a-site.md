@@ -42,3 +42,11 @@ Four cold clients of a 96 MiB file, through Debian's nginx 1.22 and a link of 25
 
 ## Figures
 
+`bench sites --stock 16 --away 40ms`, with the hub, the follower and all clients on four cores of a busy machine. The link's bytes include every lookup's headers.
+
+| Checkpoint | Patch | Crossed the link, over the patch |
+|---|---|---|
+| 128 MB in 4 files | 0.77 MB | 1.25 |
+| 256 MB in 16 files | 2.3 MB | 1.28 |
+
+The rest is the hub's answers, about 2.4 kB for each client and file. So a patch under 80 kB a file misses the goal of 1.5 with 16 clients, and a large one comes close to 1.
