@@ -48,3 +48,18 @@ The time to the commit is that of any push. The client's CPU goes to SHA-256 (27
 | The program stays small | It kept the first version's buffers, and the collector counted them as room: 848 MB | Free them after a step that was sent whole: 121 MB |
 
 **Not measured:** several GPUs, ranks on several machines, and models of over 1 GB.
+
+## Where the loop's time goes
+
+`bench loop --hosts 30 --stagers 3 --gateways 1 --servers 2 --steps 5` ran with 270 MB on four cores of a very busy machine: one for the trainer, one for the hub, and one for each server.
+These are medians of one run each, in seconds from the call of `publish`. They say nothing of the goal, which is for 32 cores, and 2 GB was not run.
+
+| | Read | Stored | Committed | The last model has it | The trainer's pause; a server's |
+|---|---|---|---|---|---|
+| Before | 0.83 | 2.41 | 2.63 | 3.47 | 0.73; 0.07 |
+| With `early=True` | 0.75 | 1.66 | 1.87 | 2.59 | 0.73; 0.06 |
+| A trainer with one core also announces its files at the end | 0.93 | 1.92 | 2.10 | 2.97 | **0.07**; 0.07 |
+
+The rows differ mostly by the hub's noise. Trainer, hub and server each pass over the whole model, and a follower in memory begins only after the commit. `early=True` spares it just the fetch, about 0.1 s of 0.85.
+Of a follower's CPU, a third goes to copying each block, comparing it and gathering the changes, a fifth to SHA-256, and a tenth to decoding.
+It holds 1.24 copies at this size, against a goal of 1.1, and up to 2.0 in the two steps after its first pull.

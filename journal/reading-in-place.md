@@ -50,3 +50,6 @@ Populating each block costs the same as faulting, and lets several wait for a di
 
 - **A core for each SHA-256** on the EPYC: 0.39 to 0.42 s for 2.6 to 2.9 CPU s/GB when calm, and no gain beside busy loops. A pair runs at 3,130 MB/s, and one stream at 1,570.
 - **Remembering work on the base.** None is done but reading it. At 2% changed, half of the 64-byte windows differ, so its boundaries spare no search.
+- **Boundaries in AVX2 with no branch,** by adding padded table entries into eight lanes: 0.7 times the scalar assembly's speed on the Xeon. It was not timed on an EPYC, where it might win.
+
+**Not timed by themselves:** sifting a sparse stream by its few values in AVX2, which had taken 0.1 s/GB on the EPYC, and releasing mapped pages beside the reading. Both came after the tables above.
