@@ -22,6 +22,7 @@ import (
 type idleHub struct{}
 
 func (idleHub) Address() string                                                  { return "idle" }
+func (idleHub) TakesPlanes() bool                                                { return true }
 func (idleHub) FindChunk(context.Context, xet.Hash, func(io.Reader) error) error { return nil }
 func (idleHub) SendBundle(context.Context, xet.Hash, [][]byte) error             { return nil }
 func (idleHub) SendManifest(context.Context, []byte) error                       { return nil }
