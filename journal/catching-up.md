@@ -16,7 +16,7 @@ It had 200 MB in two files, on a link that takes 0.65 s for a step, as at full s
 
 So it waited for little but the link, and wasted up to a whole step of that. It makes one pass over the weights for each step, and hashes in the last. Spoiled spares cost one more.
 
-A process knows that it was paused because a timer of its own has not run for 2 s. If that outlasted its connections, it opens them while it asks.
+A process knows that it was paused because a timer of its own has not run for 2 s. It never drops two answers in a row: a follower that ran for 150 ms in every 2.4 s dropped all 20. If a pause outlasted its connections, it opens them while it asks.
 All the steps of a chain now ask the tracker who has them. The last one used to inherit the fleet's sources, which hold nothing under the commit's name after `--early`. We did not time that change.
 
 | At 80 ms, s. One run of each build, on four cores of a busy machine | Before | Now | The link and two round trips |

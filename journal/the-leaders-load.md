@@ -30,6 +30,8 @@ and a new leader serves nothing until it has applied all earlier terms. So its a
 The trap is that a follower can be ahead of its leader. A deposed leader, or a follower that was taken for one, could show a state that the next read would lack. Even a refusal carries a command number, on which a `Fence` rests.
 So every reply but a peek's now comes from `ViewAsLeader`, which checks the tenure after it has taken its snapshot.
 
+One caller relied on the old wait. A new leader's index of shards confirmed in order to see a command that had run, but was not yet written, when it began to follow the changes. It now waits for that command by its number.
+
 ## Measured
 
 A hub, its clients and 30 or 40 hosts shared four cores of a busy machine, where the same work's CPU time varied by a third. "Before" is an earlier commit of the same day, so other changes are mixed in. The quiet machine was not free.

@@ -39,10 +39,14 @@ func (t Table[V]) Change(c RowChange) (k Key, old, now *V) {
 type Feed struct {
 	mu        sync.Mutex
 	followers map[*Follower]bool
+	last      uint64 // the command that it was last told of
 }
 
 // Follower collects changes until they are taken.
 type Follower struct {
+	// Missed is the last command that ran before it began to follow. That may not have been written yet, so no View need show it.
+	Missed uint64
+
 	feed    *Feed
 	changes []RowChange
 }
@@ -55,7 +59,7 @@ func (f *Feed) Follow(ctx context.Context) *Follower {
 	if f.followers == nil {
 		f.followers = map[*Follower]bool{}
 	}
-	follower := &Follower{feed: f}
+	follower := &Follower{Missed: f.last, feed: f}
 	f.followers[follower] = true
 	context.AfterFunc(ctx, func() {
 		f.mu.Lock()
@@ -84,6 +88,7 @@ func (f *Feed) publish(tx *Tx) {
 	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
+	f.last = tx.meta.LastCommand
 	if len(f.followers) == 0 {
 		return
 	}
@@ -99,5 +104,14 @@ func (f *Feed) publish(tx *Tx) {
 				follower.changes = append(follower.changes, c)
 			}
 		}
+	}
+}
+
+// forget is for a new state, which may never come to have the last command. f may be nil.
+func (f *Feed) forget() {
+	if f != nil {
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		f.last = 0
 	}
 }

@@ -48,6 +48,7 @@ func (r *RecentRows) put(k string, value []byte) {
 
 // Forget must be called before a command runs on another state than the last one left.
 func (m Machine) Forget() {
+	m.Feed.forget()
 	if m.Recent != nil {
 		*m.Recent = *NewRecentRows(2 * m.Recent.mostBytes)
 	}

@@ -42,8 +42,7 @@ type detours struct {
 	lookUp func(ctx context.Context, network, host string) ([]netip.Addr, error)
 	spares hedge.Budget
 	wait   atomic.Int64 // how long urgent answers usually take to begin
-	// pulsesAwaited is how many pulses each kind of held request may miss, or zero if none has come yet.
-	pulsesAwaited [numHeld]atomic.Int64
+	holds  [numHeld]holds
 
 	mu         sync.Mutex
 	preferred  netip.Addr // zero for whichever address the usual transport dials

@@ -36,9 +36,17 @@ const (
 
 type heldKey struct{}
 
+// holds is what the held requests of one kind pass on to each other.
+type holds struct {
+	awaited atomic.Int64 // how many pulses they may miss, or zero if none has ever come
+	// isCatchingUp is set from ErrOldNews until the next answer or pulse, which then counts however old it is. A process that is
+	// paused again and again would otherwise never take any.
+	isCatchingUp atomic.Bool
+}
+
 // hold is one held request.
 type hold struct {
-	awaited    *atomic.Int64 // how many pulses it may miss, or zero if none has ever come
+	*holds
 	missed     atomic.Int64
 	awake      atomic.Pointer[time.Time] // when this process last ran, unless it has been paused
 	isAnswered atomic.Bool
@@ -47,9 +55,9 @@ type hold struct {
 
 // hold returns the context of a held request, which ends with errStalled if the pulses stop.
 func (c *Client) hold(ctx context.Context, kind held) (_ context.Context, _ *hold, end func()) {
-	h := &hold{awaited: new(atomic.Int64)}
+	h := &hold{holds: new(holds)}
 	if c.detours != nil {
-		h.awaited = &c.detours.pulsesAwaited[kind]
+		h.holds = &c.detours.holds[kind]
 	}
 	h.awake.Store(new(time.Now()))
 	ctx, cancel := context.WithCancelCause(context.WithValue(ctx, heldKey{}, h))
@@ -81,16 +89,27 @@ func (h *hold) watch(ctx context.Context, cancel func(error)) {
 	cancel(errStalled)
 }
 
-func (h *hold) wasPaused() bool { return time.Since(*h.awake.Load()) > oldAfter }
+func (h *hold) wasPaused() bool {
+	return !h.isCatchingUp.Load() && time.Since(*h.awake.Load()) > oldAfter
+}
 
 func (h *hold) notePulse() {
 	h.missed.Store(0)
 	h.awaited.Store(pulsesMissed)
+	h.noteCaughtUp()
+}
+
+func (h *hold) noteCaughtUp() {
+	if h.isCatchingUp.Load() {
+		h.awake.Store(new(time.Now()))
+		h.isCatchingUp.Store(false)
+	}
 }
 
 // outcome replaces that of a request which the process has slept through.
 func (h *hold) outcome(err error) error {
-	if h.wasPaused() {
+	if !h.isAnswered.Load() && h.wasPaused() {
+		h.isCatchingUp.Store(true)
 		return ErrOldNews
 	}
 	return err

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"net/url"
 	"strings"
 	"testing"
 	"time"
@@ -49,7 +50,7 @@ func TestAFollowerGrowsPatientWithAGatewayThatShowsNoPulses(t *testing.T) {
 		case <-r.Context().Done():
 		}
 	})
-	c.detours.pulsesAwaited[heldHead].Store(pulsesMissed)
+	c.detours.holds[heldHead].awaited.Store(pulsesMissed)
 	var err error
 	for range 3 {
 		if _, _, err = c.NextHead(t.Context(), "main", progress.Head{}, nil); err == nil {
@@ -57,4 +58,19 @@ func TestAFollowerGrowsPatientWithAGatewayThatShowsNoPulses(t *testing.T) {
 		}
 	}
 	t.Errorf("the third request ended with %v", err)
+}
+
+// The search for a proxy stands for a pause between each request and its answer.
+func TestAFollowerThatIsPausedDuringEveryRequestTakesEveryOtherAnswer(t *testing.T) {
+	t.Parallel()
+	c := detoured(t, []string{"127.0.0.1"}, func(w http.ResponseWriter, _ *http.Request, _ string) { sendHead(w, 0) })
+	c.detours.usual.Proxy = func(r *http.Request) (*url.URL, error) {
+		r.Context().Value(heldKey{}).(*hold).awake.Store(new(time.Now().Add(-2 * oldAfter)))
+		return nil, nil
+	}
+	for i, want := range []error{ErrOldNews, nil, ErrOldNews, nil} {
+		if _, _, err := c.NextHead(t.Context(), "main", progress.Head{}, nil); !errors.Is(err, want) {
+			t.Errorf("request %d ended with %v, want %v", i, err, want)
+		}
+	}
 }

@@ -67,6 +67,7 @@ func (c *Client) NextHead(ctx context.Context, revision string, known progress.H
 				return err // After pulses the hub cannot refuse, and leaves that to the next request.
 			}
 			hold.isAnswered.Store(true)
+			hold.noteCaughtUp()
 			heard <- decodeJSON(resp, line, &head)
 			preview.wire, _ = io.ReadAll(body) // Open refuses one that was cut short.
 			return nil

@@ -96,7 +96,7 @@ func (l *Log) notePush(p Push, e event) {
 	if l == nil {
 		return
 	}
-	e.Repo, e.Revision, e.Key = p.Repo, revisionKey(p.Revision), keyOf(p.User, p.Name)
+	e.Repo, e.Revision, e.Key = p.Repo, revisionKey(p.Revision), keyOf(p.User, revisionKey(p.Revision), p.Name)
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.closeStoring()

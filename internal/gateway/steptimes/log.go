@@ -16,6 +16,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"granary/internal/catalog"
 	"granary/internal/catalog/remote"
 	"granary/internal/catalog/storage"
@@ -58,6 +60,8 @@ type Log struct {
 	boot   uint64
 	most   int
 
+	reading *semaphore.Weighted
+
 	mu       sync.Mutex
 	events   []event // in the order in which they came here. It is appended to or replaced, and never modified
 	position uint64
@@ -87,7 +91,7 @@ func New(cluster *remote.Client, self string, memory int64) *Log {
 }
 
 func newLog(most int) *Log {
-	return &Log{boot: rand.Uint64() | 1, most: most, known: map[uint64]uint64{}, cursors: map[string]cursor{},
+	return &Log{boot: rand.Uint64() | 1, most: most, reading: semaphore.NewWeighted(1), known: map[uint64]uint64{}, cursors: map[string]cursor{},
 		reported: map[followerOf]lastReport{}, storing: map[storingOf]*event{}, forgotten: map[share]int64{}}
 }
 
@@ -223,10 +227,19 @@ func (l *Log) histories(isWanted func(catalog.RepoID) bool) map[catalog.RepoID]h
 	l.closeStoring()
 	events, forgotten := l.events, maps.Clone(l.forgotten)
 	l.mu.Unlock()
-	all := map[catalog.RepoID]history{}
-	for _, e := range events {
-		if isWanted(e.Repo) {
-			all[e.Repo] = history{append(all[e.Repo].events, e), forgotten[share{e.Repo, false}], forgotten[share{e.Repo, true}]}
+	counts, all := map[catalog.RepoID]int{}, map[catalog.RepoID]history{}
+	for i := range events {
+		if isWanted(events[i].Repo) {
+			counts[events[i].Repo]++
+		}
+	}
+	for repo, n := range counts {
+		all[repo] = history{make([]event, 0, n), forgotten[share{repo, false}], forgotten[share{repo, true}]}
+	}
+	for i := range events {
+		if h, isKept := all[events[i].Repo]; isKept {
+			h.events = append(h.events, events[i])
+			all[events[i].Repo] = h
 		}
 	}
 	for _, h := range all {

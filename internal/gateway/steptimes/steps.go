@@ -184,20 +184,31 @@ func (l *Log) Read(lookup api.Lookup, reader accounts.Identity, repo repos.Repo,
 	if err != nil {
 		return Steps{}, err
 	}
-	h, isWhole := l.historyOf(lookup.Request.Context(), repo.ID)
-	steps := h.steps(commits, revisionKey(revision))
+	steps, isWhole, err := l.stepsOf(lookup.Request.Context(), repo.ID, commits, revisionKey(revision))
+	if err != nil {
+		return Steps{}, err
+	}
 	for i := range steps {
 		steps[i].censor(reader.Operator, rollout.IsOutsider(reader, repo))
 	}
 	return Steps{Repo: repo.DisplayName(), RepoID: repo.ID, Revision: revision, Steps: steps, Partial: !isWhole}, nil
 }
 
-func (l *Log) historyOf(ctx context.Context, repo catalog.RepoID) (_ history, isWhole bool) {
+// stepsOf serves one reader at a time, since each takes a copy of the repository's events, and those may fill the log.
+func (l *Log) stepsOf(ctx context.Context, repo catalog.RepoID, commits []revisions.Commit, revision uint64) (_ []Step, isWhole bool, _ error) {
 	if l == nil {
-		return history{}, true
+		return history{}.steps(commits, revision), true, nil
 	}
 	isWhole = l.catchUp(ctx)
-	return l.histories(func(id catalog.RepoID) bool { return id == repo })[repo], isWhole
+	if err := l.reading.Acquire(ctx, 1); err != nil {
+		return nil, false, err
+	}
+	defer l.reading.Release(1)
+	return l.historyOf(repo).steps(commits, revision), isWhole, nil
+}
+
+func (l *Log) historyOf(repo catalog.RepoID) history {
+	return l.histories(func(id catalog.RepoID) bool { return id == repo })[repo]
 }
 
 func (s *Step) censor(isOperator, isOutsider bool) {
@@ -220,17 +231,13 @@ func (h history) steps(commits []revisions.Commit, revision uint64) []Step {
 	for age, c := range commits {
 		ages[c.ID] = age
 	}
-	followers := map[uint64][]event{}
 	for i, e := range slices.Backward(h.events) {
 		if e.Kind == committed {
 			made[e.Commit] = i
 		}
 	}
-	for _, e := range h.events {
-		if (e.Kind == finished || e.Kind == stopped) && e.Revision == revision {
-			followers[e.Key] = append(followers[e.Key], e)
-		}
-	}
+	own, outsiders := h.followers(revision, ages)
+	arrivals := make([]arrival, 0, max(len(own), len(outsiders)))
 	steps := make([]Step, len(commits))
 	for age, c := range commits {
 		s := &steps[age]
@@ -246,25 +253,50 @@ func (h history) steps(commits []revisions.Commit, revision uint64) []Step {
 		if age+1 < len(commits) {
 			goneBefore = min(goneBefore, commits[age+1].Time.UnixMilli())
 		}
-		hasIt := func(report event) bool {
-			itsAge, isListed := ages[report.Commit]
-			return report.Kind == finished && isListed && itsAge <= age
-		}
-		var own, outsiders []arrival
-		for _, key := range slices.Sorted(maps.Keys(followers)) {
-			a, counts := arrivalOf(followers[key], hasIt, commit.At, goneBefore)
-			if counts && !followers[key][0].IsOutsiders {
-				own = append(own, a)
-			} else if counts && commit.At > h.outsidersForgotten {
-				outsiders = append(outsiders, a)
+		arrivalsOf := func(followers [][]sighting) []arrival {
+			all := arrivals[:0]
+			for _, reports := range followers {
+				if a, counts := arrivalOf(reports, age, commit.At, goneBefore); counts {
+					all = append(all, a)
+				}
 			}
+			return all
 		}
-		if len(own) == 0 { // The owner's servers may be reading a public repository without a token.
-			own = outsiders
+		all := arrivalsOf(own)
+		if len(all) == 0 && commit.At > h.outsidersForgotten { // The owner's servers may be reading a public repository without a token.
+			all = arrivalsOf(outsiders)
 		}
-		s.timeFollowers(own)
+		s.timeFollowers(all)
 	}
 	return steps
+}
+
+// sighting is a follower's report.
+type sighting struct {
+	*event
+	age int // of the commit that it has finished, or math.MaxInt if that is not listed
+}
+
+// followers returns the reports of each of a revision's followers. ages has the listed commits.
+func (h history) followers(revision uint64, ages map[gitobj.Oid]int) (own, outsiders [][]sighting) {
+	byKey := map[uint64][]sighting{}
+	for i := range h.events {
+		if e := &h.events[i]; (e.Kind == finished || e.Kind == stopped) && e.Revision == revision {
+			age, isListed := ages[e.Commit]
+			if !isListed || e.Kind == stopped {
+				age = math.MaxInt
+			}
+			byKey[e.Key] = append(byKey[e.Key], sighting{e, age})
+		}
+	}
+	for _, key := range slices.Sorted(maps.Keys(byKey)) {
+		if reports := byKey[key]; reports[0].IsOutsiders {
+			outsiders = append(outsiders, reports)
+		} else {
+			own = append(own, reports)
+		}
+	}
+	return own, outsiders
 }
 
 // timePush takes the events that came before the commit.
@@ -340,11 +372,11 @@ const never = math.MaxInt64
 
 // arrivalOf takes a follower's reports. It counts if it had an earlier commit when this one was made, and was not stopped before it
 // had this. One that has been silent ever since goneBefore does not.
-func arrivalOf(reports []event, hasIt func(event) bool, committedAt, goneBefore int64) (_ arrival, counts bool) {
+func arrivalOf(reports []sighting, age int, committedAt, goneBefore int64) (_ arrival, counts bool) {
 	wasFollowing := false
 	for _, r := range reports {
 		switch {
-		case hasIt(r):
+		case r.age <= age:
 			return arrival{r.Name, max(r.At, committedAt)}, wasFollowing
 		case r.At <= committedAt:
 			wasFollowing = r.Kind == finished

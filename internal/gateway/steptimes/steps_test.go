@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"reflect"
+	"runtime"
 	"slices"
 	"testing"
 	"time"
@@ -143,12 +144,14 @@ func TestGatewaysComeToHaveEachEventOnce(t *testing.T) {
 	for server := range servers {
 		logs[0].Reported(1, 1, false, report(server))
 	}
-	first, isWhole := logs[1].historyOf(t.Context(), 1)
+	isWhole := logs[1].catchUp(t.Context())
+	first := logs[1].historyOf(1)
 	logs[0] = nil
 	for server := range servers { // Their idle reports are no news.
 		logs[1].Reported(1, 1, false, report(server))
 	}
-	second, isStillWhole := logs[2].historyOf(t.Context(), 1)
+	isStillWhole := logs[2].catchUp(t.Context())
+	second := logs[2].historyOf(1)
 	if len(first.events) != servers || !reflect.DeepEqual(first, second) || !isWhole || isStillWhole {
 		t.Errorf("they have %d events (whole: %t) and %d (%t)", len(first.events), isWhole, len(second.events), isStillWhole)
 	}
@@ -170,5 +173,44 @@ func TestAFloodOfReportsDisplacesOnlyItsOwnShare(t *testing.T) {
 		if s := h.steps([]revisions.Commit{{ID: gitobj.Oid{1}, Time: time.Now()}}, 0)[0]; (s.Started != nil) != (repo == 0) {
 			t.Errorf("repository %d has %+v", repo, s)
 		}
+	}
+}
+
+func TestPushesOfOneNameToTwoBranchesAreTimedApart(t *testing.T) {
+	l, now := linked(1, 100)[0], time.Now()
+	slow, quick := Push{Revision: "slow", Name: "step-1"}, Push{Revision: "quick", Name: "step-1"}
+	l.Arrived(slow, Rank{Of: 1, Sender: []byte{1}, Millis: 9000}, now.Add(-2*time.Second))
+	l.Arrived(quick, Rank{Of: 1, Sender: []byte{2}, Millis: 1000}, now.Add(-time.Second))
+	l.Committed(slow, gitobj.Oid{1}, now)
+	l.Committed(quick, gitobj.Oid{2}, now)
+	h := l.historyOf(0)
+	for id, want := range map[byte]string{1: "9.00", 2: "1.00"} {
+		if got := h.steps([]revisions.Commit{{ID: gitobj.Oid{id}, Time: now}}, 0)[0].Seconds.Stages()[0].String(); got != want {
+			t.Errorf("push %d was stored at %s, want %s", id, got, want)
+		}
+	}
+}
+
+// Anybody may fill the log with reports about a public repository, and then ask for its steps.
+func TestAReaderTakesAboutAsMuchMemoryAsTheLog(t *testing.T) {
+	const servers = 10_000
+	l := linked(1, 2*servers)[0]
+	for server := range servers {
+		l.Reported(0, 0, true, report(server))
+	}
+	time.Sleep(time.Millisecond) // They count only for later commits.
+	var commits []revisions.Commit
+	for id := range byte(listed) {
+		l.Committed(Push{}, gitobj.Oid{2, id}, time.Now())
+		commits = append(commits, revisions.Commit{ID: gitobj.Oid{2, id}, Time: time.Now()})
+	}
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	steps, _, err := l.stepsOf(t.Context(), 0, commits, revisionKey(""))
+	runtime.ReadMemStats(&after)
+	if err != nil || steps[0].Followers != servers {
+		t.Fatalf("%+v, %v", steps, err)
+	} else if each := (after.TotalAlloc - before.TotalAlloc) / servers; each > 2*eventMemory {
+		t.Errorf("it took %d bytes for each event", each)
 	}
 }

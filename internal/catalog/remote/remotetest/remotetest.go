@@ -6,6 +6,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"slices"
@@ -143,6 +144,21 @@ func (c *Control) Snapshot(f func(pebble.Reader) error) error {
 	snapshot := c.db.NewSnapshot()
 	defer snapshot.Close()
 	return f(snapshot)
+}
+
+// RunUnwritten runs a command, whose writes nobody sees until write is called. No other command may come before that.
+func (c *Control) RunUnwritten(cmd catalog.Request) (write func() error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	b := c.db.NewIndexedBatch()
+	e := catalog.Entry{Request: cmd, After: catalog.NewView(c.db).Meta().LastCommand, Time: time.Now()}
+	copy(e.ID[:], fmt.Sprint("after ", e.After))
+	var reply catalog.Reply
+	err := catalog.Unmarshal(catalog.Machine{Feed: &c.Feed}.Apply(b, 0, catalog.Marshal(e)), &reply)
+	if reply.Err != nil {
+		err = reply.Err
+	}
+	return func() error { return errors.Join(err, b.Commit(nil)) }
 }
 
 func (c *Control) propose(_ context.Context, e catalog.Entry) (reply catalog.Reply, err error) {

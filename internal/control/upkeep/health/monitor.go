@@ -85,7 +85,7 @@ func (m *Monitor) Refresh() error {
 	return nil
 }
 
-// Confirm makes sure that the local catalog and the picture have everything that has been committed so far.
+// Confirm makes sure that the local catalog and the picture have every command that anybody has seen so far.
 func (m *Monitor) Confirm(ctx context.Context) error {
 	if err := m.tenure.Confirm(ctx); err != nil {
 		return err

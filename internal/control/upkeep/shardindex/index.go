@@ -5,6 +5,7 @@ package shardindex
 import (
 	"cmp"
 	"context"
+	"errors"
 	"log/slog"
 	"maps"
 	"slices"
@@ -71,12 +72,12 @@ func (x *Index) CatchUp(ctx context.Context) error {
 	return nil
 }
 
+var errUnwritten = errors.New("a command whose changes the index has missed is still being written")
+
 // build reads every bucket from the catalog, on the spare cores.
 func (x *Index) build() error {
-	// The feed has no changes from a command that was running when Follow was called. So wait until the local catalog
-	// has every such command.
-	if err := x.tenure.Confirm(x.tenure.Context()); err != nil {
-		return err
+	if meta, err := x.tenure.Meta(); err != nil || meta.LastCommand < x.changes.Missed {
+		return cmp.Or(err, errUnwritten)
 	}
 	began := time.Now()
 	var buckets []*Bucket

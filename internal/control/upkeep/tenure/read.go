@@ -47,8 +47,8 @@ func (t *Tenure) Meta() (m catalog.Meta, err error) {
 	return m, err
 }
 
-// Confirm fails unless the local catalog has everything that has been committed so far. The catalog of a leader that
-// has been deposed, and does not know it yet, may not.
+// Confirm fails unless the local catalog has every command that anybody has seen so far. The catalog of a leader that
+// has been deposed, and does not know it yet, may not. It does not wait for commands that are still being applied.
 func (t *Tenure) Confirm(ctx context.Context) error {
 	latest, err := t.Cluster.Versions(ctx)
 	if err != nil {
