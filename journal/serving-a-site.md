@@ -42,11 +42,16 @@ Four cold clients of a 96 MiB file, through Debian's nginx 1.22 and a link of 25
 
 ## Figures
 
-`bench sites --stock 16 --away 40ms`, with the hub, the follower and all clients on four cores of a busy machine. The link's bytes include every lookup's headers.
+`bench sites --stock N --away 40ms --link 125MB`, two steps each, with the hub, the follower and all clients on four cores of a busy machine. The link's bytes include every lookup's headers.
+The seconds run from the commit to the last client's exit, and through a follower they mostly measure those four cores. No quiet machine was timed.
 
-| Checkpoint | Patch | Crossed the link, over the patch |
-|---|---|---|
-| 128 MB in 4 files | 0.77 MB | 1.25 |
-| 256 MB in 16 files | 2.3 MB | 1.28 |
+| Clients | Checkpoint | Patch | Endpoint | Crossed the link, over the patch | Seconds |
+|---|---|---|---|---|---|
+| 16 | 128 MB in 4 files | 0.76 MB | the hub | 2,680 | 20.3, 20.9 |
+| 16 | the same | 0.76 MB | a follower | 1.25 | 9.9, 10.0 |
+| 16 | 256 MB in 16 files | 2.3 MB | a follower | 1.28 | 15.5, 17.6 |
+| 4 | 768 MB in 16 files | 6.9 MB | a follower | 1.03 | 7.6, 7.6 |
+
+Those runs sent through `bulksend`, as a gateway does. That was a wrong guess: in four steps each, it took the follower 1.7 to 2.1 CPU s for each GB over TLS, and plain writes 1.2 to 1.5. It now uses those.
 
 The rest is the hub's answers, about 2.4 kB for each client and file. So a patch under 80 kB a file misses the goal of 1.5 with 16 clients, and a large one comes close to 1.

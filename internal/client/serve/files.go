@@ -13,7 +13,6 @@ import (
 	"granary/internal/client/hubapi"
 	"granary/internal/client/pull/shelf"
 	"granary/internal/gateway/api"
-	"granary/internal/gateway/bulksend"
 )
 
 const (
@@ -76,7 +75,6 @@ func (x *exchange) getFile(out *http.Request, path string) (*http.Response, erro
 			resp.Header.Del(hubapi.OmitHeader)
 			resp.Header.Set("Content-Length", strconv.FormatInt(omitted.Length, 10))
 			resp.StatusCode, resp.ContentLength, resp.Body = omitted.Status, omitted.Length, file
-			x.sendsOwnBytes = true
 			return resp, nil
 		}
 	}
@@ -100,21 +98,15 @@ func (x *exchange) await(ctx context.Context, commit, path, sum string) *shelf.R
 	}
 }
 
-// bodyWriter is where the proxy writes the answer. It sends the follower's own bytes as a gateway does, in few system calls.
-type bodyWriter struct {
-	http.ResponseWriter
-	x *exchange
-}
+// paced gives the client stallLimit for each write.
+type paced struct{ http.ResponseWriter }
 
-func (w bodyWriter) Write(p []byte) (int, error) {
+func (w paced) Write(p []byte) (int, error) {
 	client := http.NewResponseController(w.ResponseWriter)
 	_ = client.SetWriteDeadline(time.Now().Add(stallLimit)) // It fails only if the connection is gone.
 	defer func() { _ = client.SetWriteDeadline(time.Time{}) }()
-	if !w.x.sendsOwnBytes {
-		return w.ResponseWriter.Write(p)
-	}
-	return len(p), bulksend.Send(w.x.r.Context(), w.ResponseWriter, p, bulksend.Extent{})
+	return w.ResponseWriter.Write(p)
 }
 
 // Unwrap serves http.ResponseController.
-func (w bodyWriter) Unwrap() http.ResponseWriter { return w.ResponseWriter }
+func (w paced) Unwrap() http.ResponseWriter { return w.ResponseWriter }

@@ -61,10 +61,9 @@ func New(endpoint string, transport http.RoundTripper, repo hubapi.Repo, files *
 // exchange is one request of a client.
 type exchange struct {
 	*Server
-	w             http.ResponseWriter
-	r             *http.Request
-	began         time.Time
-	sendsOwnBytes bool
+	w     http.ResponseWriter
+	r     *http.Request
+	began time.Time
 }
 
 func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
@@ -80,7 +79,7 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	_ = http.NewResponseController(w).EnableFullDuplex() // The hub may answer an upload before it has read all of it.
 	x := &exchange{Server: s, w: w, r: api.Arrive(r), began: time.Now()}
 	proxy := httputil.ReverseProxy{Rewrite: x.rewrite, Transport: x, ErrorHandler: x.refuse, BufferPool: blocks{}, ErrorLog: quiet}
-	proxy.ServeHTTP(bodyWriter{w, x}, r)
+	proxy.ServeHTTP(paced{w}, r)
 }
 
 // quiet drops the proxy's complaints of downloads that broke off.
