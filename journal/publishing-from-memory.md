@@ -34,6 +34,8 @@ The time to the commit is that of any push. The client's CPU goes to SHA-256 (27
 | A memory for each file, or one | Each mapping holds a descriptor in Python, and 600 of them near the usual limit. Growing one would move pinned pages | Two sparse memories of 1 TiB, mapped once |
 | Sharded tensors | `full_tensor`: with four ranks over gloo at 264 MB, a pause of 1.08 s, and 2.17 s to the commit | One all-to-all for each round of files: 0.21 and 0.72 s. Other placements still use `full_tensor` |
 | A rank fails after `publish` has returned | The others would wait for the hub's timeout. A collective from another thread would need a group of its own | A key in the group's store, which waiting ranks look at twice a second |
+| Ranks whose tensors differ, or whose generator raises late | With one meeting before a step's first collective, gloo aborted on unequal sizes, and a later collective waited for the rank that had left | A meeting in the store before each collective, with a digest of what it moves. A rank that fails or finishes calls off the next |
+| Finding the base of a tensor | The matcher of folders compares bytes, which a restarted trainer does not have until it knows what to download | By name, with the function that the hub uses on headers |
 | A restarted trainer | Sending in full moves as many bytes, and every follower then takes them too | Download the namesakes of its own tensors, by ranges. A run from scratch on an old branch wastes that once |
 | Ties in a generator | A reused buffer looks the same as a tie, and dropping it would lose a tensor | Only a collection's tensors are taken to be tied |
 
@@ -46,3 +48,18 @@ The time to the commit is that of any push. The client's CPU goes to SHA-256 (27
 | The program stays small | It kept the first version's buffers, and the collector counted them as room: 848 MB | Free them after a step that was sent whole: 121 MB |
 
 **Not measured:** several GPUs, ranks on several machines, and models of over 1 GB.
+
+## Where the loop's time goes
+
+`bench loop --hosts 30 --stagers 3 --gateways 1 --servers 2 --steps 5` ran with 270 MB on four cores of a very busy machine: one for the trainer, one for the hub, and one for each server.
+These are medians of one run each, in seconds from the call of `publish`. They say nothing of the goal, which is for 32 cores, and 2 GB was not run.
+
+| | Read | Stored | Committed | The last model has it | The trainer's pause; a server's |
+|---|---|---|---|---|---|
+| Before | 0.83 | 2.41 | 2.63 | 3.47 | 0.73; 0.07 |
+| With `early=True` | 0.75 | 1.66 | 1.87 | 2.59 | 0.73; 0.06 |
+| A trainer with one core also announces its files at the end | 0.93 | 1.92 | 2.10 | 2.97 | **0.07**; 0.07 |
+
+The rows differ mostly by the hub's noise. Trainer, hub and server each pass over the whole model, and a follower in memory begins only after the commit. `early=True` spares it just the fetch, about 0.1 s of 0.85.
+Of a follower's CPU, a third goes to copying each block, comparing it and gathering the changes, a fifth to SHA-256, and a tenth to decoding.
+It holds 1.24 copies at this size, against a goal of 1.1, and up to 2.0 in the two steps after its first pull.

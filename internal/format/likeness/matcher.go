@@ -77,7 +77,7 @@ type Result struct {
 // Plan matches one file. Bytes that cannot be read resemble nothing, so the result is of use even with an error.
 func (m *Matcher) Plan(ctx context.Context, f File) (Result, error) {
 	w := &walk{reader: reader{Matcher: m, ctx: ctx}, file: f}
-	isLeftOut := !m.patience.allows(f)
+	isLeftOut := !m.patience.allows(f, m.Hub != nil)
 	if f.Size < leastProbes*2*probeLen || isLeftOut && m.Hub != nil { // Only a push needs to know whether it is compressed.
 		return Result{}, nil
 	}
@@ -183,7 +183,14 @@ func (w *walk) probes(places []int64, p pairing) []byte {
 	for i, at := range places {
 		stretches[i] = patch.Segment{Base: p.base, BaseOffset: min(max(at+p.shift, 0), w.sizeOf(p.base)-probeLen), Len: probeLen}
 	}
-	w.read(stretches, data)
+	size := w.sizeOf(p.base)
+	if w.Hub == nil || size > hubPage {
+		w.read(stretches, data)
+		return data
+	}
+	for i, s := range stretches { // One page serves all that is asked of such a file.
+		w.readAt(p.base, size, data[i*probeLen:][:probeLen], s.BaseOffset)
+	}
 	return data
 }
 

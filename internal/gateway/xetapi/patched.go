@@ -2,6 +2,7 @@ package xetapi
 
 import (
 	"context"
+	"fmt"
 	"io"
 	"net/http"
 
@@ -17,6 +18,14 @@ import (
 	"granary/internal/stager/feed"
 )
 
+// inCrowds counts the requests for each repository as a crowd.
+func (s *Server) inCrowds(next http.Handler) http.Handler {
+	return s.signedFor(accounts.Write, func(w http.ResponseWriter, r *http.Request, g grant) error {
+		next.ServeHTTP(w, s.crowds.Join(r, fmt.Sprint(g.Caller.Repo)))
+		return nil
+	})
+}
+
 // putPatched is putBundle for a bundle that comes as patches. After any refusal but a temporary one, the client sends it plain.
 func (s *Server) putPatched(w http.ResponseWriter, r *http.Request, g grant) error {
 	hash, err := bundleHash(r, pushed.MaxLen)
@@ -24,6 +33,7 @@ func (s *Server) putPatched(w http.ResponseWriter, r *http.Request, g grant) err
 		return err
 	}
 	memory.MarkBulk(r.Context())
+	memory.ForRepo(r.Context(), g.Caller.Repo)
 	const least = 256 << 10 // bounds how many bundles a user has under way, however short their patches are
 	size := max(r.ContentLength, least)
 	if !s.cluster.Has(catalog.PatchesHaveReceipts) {
