@@ -151,7 +151,7 @@ func TestClientRefusesLies(t *testing.T) {
 	if _, err := c.Get(t.Context(), peer, Name{}, 0, 5); err == nil {
 		t.Error("took an answer that is not the range")
 	}
-	c, peer = answering(Receipt{1})
+	c, peer = answering(Receipt{Boot: 1})
 	if _, err := c.Put(t.Context(), peer, Put{Len: 64 << 20}, writeAll(make([]byte, 64<<20)), nil); err == nil {
 		t.Error("took a receipt for a piece that was not read")
 	}

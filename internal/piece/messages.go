@@ -29,6 +29,9 @@ type Put struct {
 	// leaves room for small ones. The Tenant's files may stay in that room.
 	Headroom int64
 
+	// InChain asks a stager to take part in a chain: see Upload.InChain. PassesOn says that another is likely to read this copy.
+	InChain, PassesOn bool
+
 	// ReportEvery is how often the sender wants to hear how much has arrived. See ReportGap.
 	ReportEvery time.Duration
 
@@ -38,6 +41,7 @@ type Put struct {
 // Receipt says that a piece is synced to disk.
 type Receipt struct {
 	Boot uint64 // the incarnation of the store that synced it
+	Sum  uint32 `cbor:",omitempty"` // the piece's CRC-32C, if the store was to fetch it from another
 }
 
 // MaxBatch is the most pieces in one page of a list, or in one delete request.

@@ -94,7 +94,7 @@ func (s *ObjectStore) receive(ctx context.Context, p Put, body io.Reader) (Recei
 	if err == nil {
 		err = s.stillIn(ctx, boot)
 	}
-	return Receipt{boot}, err
+	return Receipt{Boot: boot}, err
 }
 
 func (s *ObjectStore) reserve(p Put) (boot uint64, _ error) {

@@ -50,6 +50,13 @@ func (s *Store) Register(mux *http.ServeMux) { register(mux, s) }
 func (s *Store) idleLimit() time.Duration { return s.idle }
 
 func (s *Store) receive(ctx context.Context, p Put, body io.Reader) (Receipt, error) {
+	if reported, ok := body.(*putBody); ok && p.InChain && s.Fetch != nil {
+		return s.receiveInChain(ctx, p, reported)
+	}
+	return s.receiveBytes(ctx, p, body)
+}
+
+func (s *Store) receiveBytes(ctx context.Context, p Put, body io.Reader) (Receipt, error) {
 	if p.Headroom > 0 {
 		body = s.Way.Reader(ctx, body)
 	}
@@ -106,6 +113,9 @@ func route(serve func(http.ResponseWriter, *http.Request, Name) error) http.Hand
 }
 
 func (s *Store) serveGet(w http.ResponseWriter, r *http.Request, name Name) error {
+	if name.Index == Copy && r.URL.Query().Has("arriving") {
+		return s.serveArriving(w, r, name)
+	}
 	f, err := s.Open(name)
 	if err != nil {
 		return err
@@ -144,7 +154,7 @@ func servePut(s backend, w http.ResponseWriter, r *http.Request, name Name) erro
 	every, _ := time.ParseDuration(q.Get("report"))            // and so is this
 	body := &putBody{w: w, body: r.Body, idle: s.idleLimit(), every: min(every, s.idleLimit()/8)}
 	receipt, err := s.receive(r.Context(), Put{Name: name, Len: length, AtMost: q.Has("at-most"), Repair: q.Has("repair"), IsPack: q.Has("pack"),
-		Headroom: min(max(headroom, 0), length), keepOld: rpc.From(r.Context()).Role != rpc.Control}, body)
+		InChain: q.Has("chain"), PassesOn: q.Has("passes-on"), Headroom: min(max(headroom, 0), length), keepOld: rpc.From(r.Context()).Role != rpc.Control}, body)
 	if err != nil {
 		return err
 	}
@@ -173,16 +183,23 @@ func ReportGap(age, every time.Duration) time.Duration { return max(min(age, eve
 func (b *putBody) Read(p []byte) (int, error) {
 	now := time.Now()
 	if !now.Before(b.due) {
-		b.began = cmp.Or(b.began, now)
-		b.due = now.Add(ReportGap(now.Sub(b.began), b.every))
-		control := http.NewResponseController(b.w)
-		if err := errors.Join(control.SetReadDeadline(now.Add(b.idle)), control.SetWriteDeadline(now.Add(2*b.idle))); err != nil {
+		if err := b.report(now); err != nil {
 			return 0, err
 		}
-		b.w.Header().Set(receivedHeader, strconv.FormatInt(b.received, 10))
-		b.w.WriteHeader(http.StatusProcessing)
 	}
 	n, err := b.body.Read(p)
 	b.received += int64(n)
 	return n, err
+}
+
+func (b *putBody) report(now time.Time) error {
+	b.began = cmp.Or(b.began, now)
+	b.due = now.Add(ReportGap(now.Sub(b.began), b.every))
+	control := http.NewResponseController(b.w)
+	if err := errors.Join(control.SetReadDeadline(now.Add(b.idle)), control.SetWriteDeadline(now.Add(2*b.idle))); err != nil {
+		return err
+	}
+	b.w.Header().Set(receivedHeader, strconv.FormatInt(b.received, 10))
+	b.w.WriteHeader(http.StatusProcessing)
+	return nil
 }

@@ -17,7 +17,7 @@ import (
 // cost of writes that end anywhere.
 //
 // An upload waits for its staged copies, so a copy gets two large blocks, and one fills while the other is written.
-// Shards, and copies that find all the large blocks taken, get one small block.
+// Shards, copies that another stager waits to read, and copies that find all the large blocks taken, get one small block.
 const (
 	smallBlock = 256 << 10
 	largeBlock = 2 << 20
@@ -27,13 +27,12 @@ const (
 
 var smallBlocks pool.Of[[smallBlock]byte]
 
-// spool writes body to f, and returns its length. It does not sync the file.
+// spool writes body to a file, and returns its length. It does not sync the file.
 //
-// Of a bundle's three copies, the keeper's is read within seconds, and the others seldom are. So those bypass the page
+// A copy that is neither the keeper's nor passed on is seldom read, so it bypasses the page
 // cache. That halves the processor time, and leaves the cache to copies that the next push will read.
-func (s *Store) spool(f vfs.File, n Name, body io.Reader) (int64, error) {
-	w := &blockWriter{file: f}
-	if n.Index != Copy || !s.spools.TryAcquire(1) {
+func (s *Store) spool(w *blockWriter, p Put, body io.Reader) (int64, error) {
+	if p.Name.Index != Copy || p.PassesOn || !s.spools.TryAcquire(1) {
 		block := smallBlocks.Get()
 		defer smallBlocks.Put(block)
 		return io.CopyBuffer(w, wholeBlocks{body}, block[:])
@@ -41,7 +40,7 @@ func (s *Store) spool(f vfs.File, n Name, body io.Reader) (int64, error) {
 	defer s.spools.Release(1)
 	blocks, release := pool.Bytes(2 * largeBlock)
 	defer release()
-	w.direct = !s.tenant.Wants(n) && linux.BypassCache(int(f.Fd()), true) == nil // not every file system can
+	w.direct = !s.tenant.Wants(p.Name) && linux.BypassCache(int(w.file.Fd()), true) == nil // not every file system can
 	err := copyOverlapped(w, wholeBlocks{body}, blocks[:largeBlock], blocks[largeBlock:])
 	return w.written, err
 }
@@ -84,12 +83,14 @@ func (r wholeBlocks) Read(p []byte) (n int, err error) {
 // that the final sync has little left to do.
 type blockWriter struct {
 	file    vfs.File
-	direct  bool // the file bypasses the page cache
+	arrival *arrival // it may be nil
+	direct  bool     // the file bypasses the page cache
 	written int64
 	started int64 // the disk has been given the bytes before this offset
 }
 
 func (w *blockWriter) Write(p []byte) (n int, err error) {
+	defer func() { w.arrival.advance(n, nil) }()
 	if w.direct && len(p) == largeBlock { // direct I/O cannot write the piece's end, which may have any length
 		n, err = w.file.Write(p)
 		w.written += int64(n)

@@ -52,6 +52,8 @@ type Store struct {
 	Way *rightofway.Way
 	// Rebuilt, if it is set before the store is used, gives that field of a probe's answer.
 	Rebuilt func() int64
+	// Fetch, if it is set before the store is used, lets it take part in chains.
+	Fetch Fetcher
 
 	fs       vfs.FS
 	root     string
@@ -62,6 +64,7 @@ type Store struct {
 	idle     time.Duration // putIdle, except in tests
 	priority priority
 	spools   *semaphore.Weighted // counts the pieces that have large blocks
+	arrivals sync.Map            // from Name to *arrival
 
 	reading, writing diskCheck           // see WatchDisk
 	probing          *semaphore.Weighted // counts the probes that wait for the disk
@@ -178,7 +181,13 @@ func (s *Store) Put(p Put, body io.Reader) (Receipt, error) {
 	s.lodger.GiveWay()
 	s.tenant.GiveWay()
 	tmp := filepath.Join(s.tmp(boot), strconv.FormatUint(rand.Uint64(), 16))
-	size, err := s.write(tmp, p, body)
+	var a *arrival
+	if p.InChain {
+		var forget func()
+		a, forget = s.announce(p.Name, tmp)
+		defer forget()
+	}
+	size, err := s.write(tmp, p, body, a)
 	if err == nil {
 		err = s.publish(tmp, p, size)
 	}
@@ -199,7 +208,7 @@ func (s *Store) Put(p Put, body io.Reader) (Receipt, error) {
 		return Receipt{}, err
 	}
 	s.writing.answered.Store(true)
-	return Receipt{boot}, nil
+	return Receipt{Boot: boot}, nil
 }
 
 func (s *Store) reserve(p Put) (boot uint64, err error) {
@@ -222,13 +231,13 @@ func (s *Store) reserve(p Put) (boot uint64, err error) {
 	return s.boot, nil
 }
 
-func (s *Store) write(path string, p Put, body io.Reader) (size int64, err error) {
+func (s *Store) write(path string, p Put, body io.Reader, a *arrival) (size int64, err error) {
 	f, err := s.fs.Create(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return 0, err
 	}
 	defer func() { err = errors.Join(err, f.Close()) }()
-	size, err = s.spool(f, p.Name, io.LimitReader(body, p.Len))
+	size, err = s.spool(&blockWriter{file: f, arrival: a}, p, io.LimitReader(body, p.Len))
 	if err != nil {
 		return 0, err
 	}
@@ -240,6 +249,7 @@ func (s *Store) write(path string, p Put, body io.Reader) (size int64, err error
 	if !errors.Is(err, io.EOF) {
 		return 0, err
 	}
+	a.advance(0, io.EOF)
 	return size, f.Sync()
 }
 

@@ -1,7 +1,9 @@
 package piece
 
 import (
+	"cmp"
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -11,6 +13,7 @@ import (
 	"strconv"
 	"sync"
 
+	"granary/internal/catalog"
 	"granary/internal/rpc"
 )
 
@@ -23,16 +26,20 @@ var errEarlyReceipt = errors.New("the node gave a receipt before it had the piec
 // If progress is not nil, it is called with the number of bytes that the node claims to have received. Its first
 // call means that the room is reserved. It must not block.
 func (c Client) Put(ctx context.Context, peer rpc.Peer, p Put, write func(io.Writer) error, progress func(received int64)) (Receipt, error) {
-	return c.put(ctx, peer, p, func(_ context.Context, w io.Writer) error { return write(w) }, progress)
+	return c.put(ctx, peer, p, func(_ context.Context, w io.Writer) error { return write(w) }, func(received int64, _ string) {
+		if progress != nil {
+			progress(received)
+		}
+	})
 }
 
-func (c Client) put(ctx context.Context, peer rpc.Peer, p Put, write func(context.Context, io.Writer) error, progress func(int64)) (Receipt, error) {
+func (c Client) put(ctx context.Context, peer rpc.Peer, p Put, write func(context.Context, io.Writer) error, report func(received int64, chain string)) (Receipt, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{Got1xxResponse: func(_ int, h textproto.MIMEHeader) error {
 		received, err := strconv.ParseInt(h.Get(receivedHeader), 10, 64)
-		if err == nil && progress != nil {
-			progress(min(max(received, 0), p.Len))
+		if err == nil {
+			report(min(max(received, 0), p.Len), h.Get(chainHeader))
 		}
 		return err
 	}})
@@ -45,6 +52,12 @@ func (c Client) put(ctx context.Context, peer rpc.Peer, p Put, write func(contex
 	}
 	if p.IsPack {
 		url += "&pack"
+	}
+	if p.InChain {
+		url += "&chain"
+	}
+	if p.PassesOn {
+		url += "&passes-on"
 	}
 	if p.Repair {
 		url += "&repair"
@@ -77,15 +90,18 @@ type Upload struct {
 	mu      sync.Mutex // locked during a write to conn
 	receipt Receipt
 	err     error
+
+	inChain bool
+	fetched chan bool // says whether a fetch that has ended was whole
 }
 
 // Create starts a PUT and returns once the node has reserved its room. ErrFull
 // therefore costs one round trip and no bytes. ctx bounds the whole upload. progress is as for Put.
 func (c Client) Create(ctx context.Context, peer rpc.Peer, p Put, progress func(received int64)) (*Upload, error) {
 	ctx, cancel := context.WithCancel(ctx)
-	u := &Upload{last: make(chan struct{}), done: make(chan struct{}), cancel: cancel}
+	u := &Upload{last: make(chan struct{}), done: make(chan struct{}), cancel: cancel, fetched: make(chan bool, 1)}
 	accepted, ready := make(chan struct{}), make(chan struct{})
-	accept := sync.OnceFunc(func() { close(accepted) })
+	var accept, endFetch sync.Once
 	go func() {
 		defer close(u.done)
 		defer cancel()
@@ -99,10 +115,16 @@ func (c Client) Create(ctx context.Context, peer rpc.Peer, p Put, progress func(
 			case <-ctx.Done():
 				return ctx.Err()
 			}
-		}, func(received int64) {
-			accept()
+		}, func(received int64, chain string) {
+			accept.Do(func() {
+				u.inChain = chain != ""
+				close(accepted)
+			})
 			if progress != nil {
 				progress(received)
+			}
+			if chain == chainWhole || chain == chainBroken {
+				endFetch.Do(func() { u.fetched <- chain == chainWhole })
 			}
 		})
 	}()
@@ -120,6 +142,34 @@ func (u *Upload) lend(conn io.Writer) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	u.conn = conn
+}
+
+// InChain reports whether the node has agreed to Put.InChain. It then passes its copy on, and can Follow another.
+func (u *Upload) InChain() bool { return u.inChain }
+
+// Follow has the node fetch the piece from a stager where it is arriving, and reports whether it has got all of it. If it has
+// not, or if detach is closed first, go on with StartAt and Write. Either way, compare the Sum in the receipt.
+func (u *Upload) Follow(from catalog.NodeID, detach <-chan struct{}) (isWhole bool, _ error) {
+	if err := binary.Write(u, binary.BigEndian, order{From: from}); err != nil {
+		return false, err
+	}
+	select {
+	case isWhole = <-u.fetched:
+		return isWhole, nil
+	case <-detach:
+		return false, nil
+	case <-u.done:
+		return false, cmp.Or(u.err, errEarlyReceipt)
+	}
+}
+
+// StartAt must come before the first Write if Put.InChain was set. off is where in the piece that Write begins. It is 0, or after Follow,
+// a figure that the node has reported.
+func (u *Upload) StartAt(off int64) error {
+	if !u.inChain {
+		return nil
+	}
+	return binary.Write(u, binary.BigEndian, order{Offset: off})
 }
 
 // Write sends p as it is, so large writes are the cheapest.

@@ -104,6 +104,7 @@ func New(cfg Config) (*Stager, error) {
 	s.receiver.Feed = feed.NewWriter(cfg.Cluster, room/32)
 	s.way = rightofway.New(st.Used)
 	st.Way, s.hasher.Way = s.way, s.way
+	st.Fetch = s.stores.FetcherFor(cfg.Cluster.Roster)
 	st.Rebuilt = s.receiver.Progress
 	return s, nil
 }

@@ -89,14 +89,16 @@ type race struct {
 	reserved chan *stagerCopy // each copy sends itself here once its stager has reserved room
 	send     chan struct{}    // closed once three stagers have reserved room
 	receipts []storage.Receipt
-	started  int // how many copies have been started
-	newest   int // the highest number of a copy that has got room among the first three, or has finished
+	started  int           // how many copies have been started
+	newest   int           // the highest number of a copy that has got room among the first three, or has finished
+	sum      func() uint32 // the CRC-32C of a whole copy
 }
 
 // race tries once to write three copies. If three stagers reserve room, it calls reserved and sends
 // the bytes. Otherwise it returns errNoRoom.
 func (w *Writer) race(ctx context.Context, put piece.Put, in *incoming, reserved func()) ([]storage.Receipt, error) {
 	stagers := w.stagers.ranked(put.Name.Gen, put.IsPack)
+	put.InChain = in.isBulk.Load() && !in.noChain
 	r := &race{Writer: w, put: put, in: in, send: make(chan struct{})}
 	r.reserved = make(chan *stagerCopy, 2*len(stagers)) // a stager is asked twice at most, so no send blocks
 	r.quorum = hedge.NewQuorum(storage.Copies, stagers, r.newCopy)
@@ -113,8 +115,10 @@ func (w *Writer) race(ctx context.Context, put piece.Put, in *incoming, reserved
 			r.shunIfOvertaken(c)
 		}
 	}
+	r.formChain()
 	close(r.send)
 	if err := r.finish(ctx); err != nil {
+		in.noChain = in.noChain || errors.Is(err, errAltered)
 		return r.receipts, err
 	}
 	// A bit that flipped in the buffer since its check would be in all three copies.
@@ -158,9 +162,21 @@ func (r *race) reservations() (n int) {
 }
 
 // finish waits for three receipts. The time that the first takes decides when the others are late.
+//
+// A laggard at the head of a chain holds up all three. So a chain is also judged once its first copy would usually have ended.
 func (r *race) finish(ctx context.Context) error {
 	began := time.Now()
-	var late, overdue, limit <-chan time.Time
+	var usual, late, overdue, limit <-chan time.Time
+	isChained := r.hasChain()
+	if isChained {
+		r.stagers.loadChains(r.put.Len)
+		defer r.stagers.loadChains(-r.put.Len)
+	}
+	startJudging := func() {
+		took := time.Since(began)
+		usual, late, overdue = nil, time.Tick(max(copyLate, took/2)), time.After(time.Second+3*took)
+		r.laggards() // this notes how far the copies are
+	}
 	watch := time.NewTicker(watchEvery)
 	defer watch.Stop()
 	for whole := r.in.whole; r.quorum.Missing() > 0; {
@@ -170,22 +186,31 @@ func (r *race) finish(ctx context.Context) error {
 		select {
 		case <-whole:
 			whole, limit = nil, time.After(copyFor)
+			if isChained && len(r.receipts) == 0 {
+				usual = time.After(0)
+			}
+		case <-usual:
+			if left := r.stagers.usualTime() - time.Since(began); left > 0 {
+				usual = time.After(left)
+			} else {
+				startJudging()
+			}
 		case o := <-r.quorum.Ended():
 			r.settle(o)
-			if o.Err == nil && len(r.receipts) == 1 {
-				took := time.Since(began)
-				late, overdue = time.Tick(max(copyLate, took/2)), time.After(time.Second+3*took)
-				r.stalling() // this notes how far the others are
+			if errors.Is(o.Err, errAltered) {
+				return o.Err
+			} else if o.Err == nil && len(r.receipts) == 1 {
+				if isChained {
+					r.stagers.noteTime(time.Since(began))
+				}
+				startJudging()
 			}
 		case <-late:
-			onTime := r.quorum.InFlight() - r.stalling()
-			for n := min(r.quorum.Missing()-onTime, r.quorum.Untried()); n > 0 && (r.put.IsPack || r.stagers.budget.Spend()); n-- {
-				r.startSpare(ctx)
+			if r.relieve(ctx) && len(r.receipts) == 0 {
+				late = nil // if all copies are slow, more spares cannot help
 			}
 		case <-overdue:
-			for range r.quorum.Missing() {
-				r.startSpare(ctx)
-			}
+			r.rescue(ctx)
 			overdue = time.After(time.Since(began))
 		case <-watch.C:
 			r.watch(ctx)
@@ -205,65 +230,19 @@ func (r *race) finish(ctx context.Context) error {
 	return nil
 }
 
-// stalling counts the copies that a spare would overtake. It is called every half of the time that the first copy
-// took, so those are the ones that would need over two more calls to finish, at their pace since the last. A copy whose
-// bytes have all arrived, and whose sync hangs, has no pace at all.
-func (r *race) stalling() (n int) {
-	for c := range r.quorum.Running() {
-		received := c.received.Load()
-		if r.in.exactLen()-received >= 2*(received-c.noted) {
-			n++
-		}
-		c.noted = received
-	}
-	return n
-}
-
-// watch acts on what the leader knows of the stagers. It is needed because a machine that loses
-// power closes no connection, and if all three stagers lose power, no copy lags behind another.
-//
-// A copy whose stager has restarted can never finish, so it is cancelled. One whose stager has only
-// gone silent may still finish, so it gets a spare.
-func (r *race) watch(ctx context.Context) {
-	roster, silent := r.cluster.Roster(), 0
-	for c := range r.quorum.Running() {
-		now, _ := roster.Member(c.to.ID)
-		if now.BootID != c.lastSeen.BootID {
-			r.quorum.Cancel(c)
-		} else if c.lastSeen.Up && !now.Up {
-			silent++
-		}
-		c.lastSeen = now
-	}
-	for range silent {
-		r.startSpare(ctx)
-	}
-}
-
-func (r *race) startSpare(ctx context.Context) {
-	if r.quorum.Start(ctx) {
-		sparesStarted.Inc()
-	}
-}
-
-// shunIfOvertaken is called for a copy that is given up. It is the stager's fault only if one that was asked later came
-// first.
-func (r *race) shunIfOvertaken(c *stagerCopy) {
-	if c.number < r.newest {
-		r.stagers.shun(c.to.ID)
-	}
-}
-
 // settle takes note of a copy that has ended.
 func (r *race) settle(o hedge.Outcome[*stagerCopy]) {
 	r.quorum.Settle(o)
 	c := o.Transfer
+	if o.Err != nil {
+		r.goRound(c)
+	}
 	if o.Err == nil {
 		r.receipts = append(r.receipts, storage.Receipt{Node: c.to.ID, BootID: c.receipt.Boot, Index: storage.CopyIndex})
-		r.newest = max(r.newest, c.number)
+		c.isSynced, r.newest = true, max(r.newest, c.number)
 	} else if c.unneeded {
 		r.quorum.Retry(c.lastSeen)
-	} else if !errors.Is(o.Err, piece.ErrFull) {
+	} else if !errors.Is(o.Err, piece.ErrFull) && !errors.Is(o.Err, errAltered) {
 		r.stagers.shun(c.to.ID)
 	}
 }
@@ -273,14 +252,16 @@ type stagerCopy struct {
 	race    *race
 	to      remote.Member
 	receipt piece.Receipt // set if Run succeeds
+	link
 
 	received atomic.Int64 // the bytes that the stager has said it has
 
 	// Only the race's goroutine uses the remaining fields.
 	number   int           // counts the race's copies in the order in which they were started
-	noted    int64         // received, as stalling last saw it
+	noted    int64         // received, as laggards last saw it
 	lastSeen remote.Member // the stager as the roster last described it
 	hasRoom  bool          // the stager has reserved room
+	isSynced bool          // its receipt has come
 	unneeded bool          // the copy was cancelled because three other stagers reserved room first
 }
 
@@ -290,27 +271,45 @@ func (r *race) newCopy(to remote.Member) *stagerCopy {
 	}
 	r.stagers.load(to.ID, r.put.Len)
 	r.started++
-	return &stagerCopy{race: r, to: to, number: r.started, lastSeen: to}
+	return &stagerCopy{race: r, to: to, number: r.started, lastSeen: to, link: link{detach: make(chan struct{})}}
 }
 
 // Run implements hedge.Transfer. It reserves room, waits until three stagers have done so, and sends the bytes.
 func (c *stagerCopy) Run(ctx context.Context) error {
 	r := c.race
 	defer r.stagers.load(c.to.ID, -r.put.Len)
-	upload, err := r.store.Create(ctx, c.to.Peer(), r.put, c.received.Store)
+	put := r.put
+	select {
+	case <-r.send: // it is a spare, or replaces a copy that has failed
+		put.InChain = false
+	default:
+		put.PassesOn = put.InChain && !c.endsChain()
+	}
+	upload, err := r.store.Create(ctx, c.to.Peer(), put, c.received.Store)
 	if err != nil {
 		return err
 	}
 	defer upload.Abort()
+	c.isChainable = upload.InChain()
 	r.reserved <- c
 	select {
 	case <-r.send:
 	case <-ctx.Done():
 		return ctx.Err()
 	}
-	if err := r.in.copyTo(ctx, upload); err != nil {
+	if c.follows != nil {
+		return c.follow(ctx, upload)
+	} else if err := c.sendFrom(ctx, upload, 0); err != nil {
 		return err
 	}
 	c.receipt, err = upload.Commit()
 	return err
+}
+
+// sendFrom sends the copy's bytes from off on.
+func (c *stagerCopy) sendFrom(ctx context.Context, upload *piece.Upload, off int64) error {
+	if err := upload.StartAt(off); err != nil {
+		return err
+	}
+	return c.race.in.copyTo(ctx, upload, int(off))
 }

@@ -25,6 +25,7 @@ type incoming struct {
 	isPack   bool
 	stagedAs uint64            // the last new generation for which copies were written
 	isBulk   atomic.Bool       // it is large, and is being staged plain
+	noChain  bool              // a copy was altered as it was passed on
 	yield    func()            // if set, it may hold up a bulk upload between two reads
 	readers  sync.WaitGroup    // the goroutines that may still read buf after the upload has been answered
 	openings []uint64          // complete once whole is closed
@@ -188,9 +189,9 @@ func (in *incoming) checkAgain() error {
 	})
 }
 
-// copyTo writes the body as it is checked, then the table.
-func (in *incoming) copyTo(ctx context.Context, w io.Writer) error {
-	for sent := 0; ; {
+// copyTo writes the body as it is checked, then the table. It leaves out the first sent bytes of them.
+func (in *incoming) copyTo(ctx context.Context, w io.Writer, sent int) error {
+	for {
 		in.mu.Lock()
 		checked, table, moved := in.checked, in.table, in.moved
 		in.mu.Unlock()
@@ -201,7 +202,7 @@ func (in *incoming) copyTo(ctx context.Context, w io.Writer) error {
 			sent = checked
 		}
 		if table != nil {
-			_, err := w.Write(table)
+			_, err := w.Write(table[min(sent-checked, len(table)):])
 			return err
 		}
 		select {

@@ -23,14 +23,22 @@ type stagers struct {
 	mu      sync.Mutex
 	sending map[catalog.NodeID]int64 // bytes of the copies under way
 	shunned map[catalog.NodeID]time.Time
+	// unchained has the time until which a stager gets its copies from this gateway, and passes none on.
+	unchained map[catalog.NodeID]time.Time
+
+	chained int64   // the bytes of the bundles that are on their way down chains
+	rate    float64 // the bytes a second that chains have together taken of late
 }
+
+// firstRate is a guess at stagers.rate, until there are bundles to go by.
+const firstRate = 250e6
 
 // shunFor is how long a stager is ranked after the others that are up, once it has failed or a spare has overtaken it.
 const shunFor = 5 * time.Second
 
 func newStagers(c *remote.Client) *stagers {
 	return &stagers{cluster: c, budget: hedge.Budget{Spares: 1, Per: 5, Burst: 8},
-		sending: map[catalog.NodeID]int64{}, shunned: map[catalog.NodeID]time.Time{}}
+		sending: map[catalog.NodeID]int64{}, shunned: map[catalog.NodeID]time.Time{}, unchained: map[catalog.NodeID]time.Time{}, rate: firstRate}
 }
 
 // ranked lists the stagers that may take a copy of the generation, best first. Its keeper (see package kept) comes
@@ -76,4 +84,36 @@ func (s *stagers) shun(id catalog.NodeID) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.shunned[id] = time.Now().Add(shunFor)
+}
+
+func (s *stagers) unchain(id catalog.NodeID) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.unchained[id] = time.Now().Add(shunFor)
+}
+
+func (s *stagers) mayChain(id catalog.NodeID) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return time.Now().After(s.unchained[id])
+}
+
+func (s *stagers) loadChains(delta int64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.chained += delta
+}
+
+// usualTime is how long a chain should take for its first copy, given the others that share the links with it now.
+func (s *stagers) usualTime() time.Duration {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return time.Duration(float64(s.chained) / s.rate * float64(time.Second))
+}
+
+// noteTime learns from a chain whose first copy has just been synced.
+func (s *stagers) noteTime(took time.Duration) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.rate += (float64(s.chained)/took.Seconds() - s.rate) / 4
 }

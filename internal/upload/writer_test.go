@@ -40,12 +40,15 @@ type rig struct {
 	all     []*stager
 }
 
-func newRig(t *testing.T, capacity int64) *rig {
+func newRig(t *testing.T, capacity int64) *rig { return newRigOf(t, capacity, 5) }
+
+func newRigOf(t *testing.T, capacity int64, stagers int) *rig {
 	r := &rig{T: t, control: remotetest.New(t)}
 	c := r.control.Client(t, "gateway-0")
-	for i := range 5 {
+	for i := range stagers {
 		s, mux := &stager{Store: must.Get(piece.Open(t.TempDir(), capacity))}, http.NewServeMux()
 		s.Register(mux)
+		s.Fetch = piece.Client{RPC: r.control.Client(t, fmt.Sprint("stager-", i)).RPC}.FetcherFor(c.Roster)
 		s.set(func(*http.Request) {})
 		peer := r.control.Serve(t, fmt.Sprint("stager-", i), http.HandlerFunc(func(w http.ResponseWriter, req *http.Request) {
 			(*s.fault.Load())(req)
