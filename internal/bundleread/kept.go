@@ -10,6 +10,7 @@ import (
 
 	"granary/internal/catalog/remote"
 	"granary/internal/catalog/storage"
+	"granary/internal/format/bundle"
 	"granary/internal/format/pack"
 	"granary/internal/piece"
 	"granary/internal/stager/kept"
@@ -30,6 +31,11 @@ type withoutHostsKey struct{}
 // WithoutHosts returns a context under which a read of a plain bundle fails sooner than ask a host.
 func WithoutHosts(ctx context.Context) context.Context {
 	return context.WithValue(ctx, withoutHostsKey{}, true)
+}
+
+// ReadFromStagers is Read under WithoutHosts.
+func (r *Reader) ReadFromStagers(ctx context.Context, ref bundle.Ref, table bundle.Table, off int, dst [][]byte, done func(bundle.Edges)) error {
+	return r.Read(WithoutHosts(ctx), ref, table, off, dst, done)
 }
 
 func mayAskHosts(ctx context.Context) bool { return ctx.Value(withoutHostsKey{}) == nil }

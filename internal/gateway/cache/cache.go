@@ -4,8 +4,8 @@
 // The unit of caching is a page. It is one stripe of a bundle's body, one frame of it (frames.go), or its chunk
 // table. Each page has one gateway as its owner (peers.go), and the others may borrow it. A read looks for a page
 // in this gateway's memory, then on its disk, then at the owner, and last at the origin, which is a stager's copy
-// or the shards. Missing pages are fetched by a fill (fill.go), which loads a run of them once for all the readers
-// who wait.
+// or the shards. The owner may send it straight to a stager (refer.go). Missing pages are fetched by a fill (fill.go), which
+// loads a run of them once for all the readers who wait.
 //
 // A page is checked against the chunk table whenever it enters memory, and again if it is read more than trustedFor
 // after its last check. A stripe starts and ends in the middle of chunks, and checking it takes its bundle.Edges,
@@ -23,6 +23,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/hashicorp/golang-lru/v2/simplelru"
 	"golang.org/x/sync/semaphore"
 
 	"granary/internal/bundleread"
@@ -30,6 +31,7 @@ import (
 	"granary/internal/control/leaderapi"
 	"granary/internal/format/bundle"
 	"granary/internal/format/erasure"
+	"granary/internal/must"
 	"granary/internal/rpc"
 )
 
@@ -43,6 +45,8 @@ const MinSize = 32 << 20
 type Origin interface {
 	Table(ctx context.Context, ref bundle.Ref) (bundle.Table, error)
 	Read(ctx context.Context, ref bundle.Ref, table bundle.Table, off int, dst [][]byte, done func(bundle.Edges)) error
+	// ReadFromStagers is Read, but fails sooner than ask a host.
+	ReadFromStagers(ctx context.Context, ref bundle.Ref, table bundle.Table, off int, dst [][]byte, done func(bundle.Edges)) error
 	Drop()
 }
 
@@ -80,10 +84,11 @@ type Cache struct {
 	reads   atomic.Uint64
 	counts  [trafficKinds]atomic.Int64
 
-	mu      sync.Mutex
-	memory  *memory
-	policy  *policy
-	reading diskState
+	mu       sync.Mutex
+	memory   *memory
+	policy   *policy
+	reading  diskState
+	referred *simplelru.LRU[key, struct{}]
 }
 
 // New opens the cache, and indexes the pages that are in its folder.
@@ -108,9 +113,10 @@ func newCache(cfg Config, client *rpc.Client, members membership) (*Cache, error
 		origin: cfg.Origin, peers: newPeers(client, members),
 		diskTurns: semaphore.NewWeighted(diskReads), peerTurns: semaphore.NewWeighted(128),
 		tableTurns: semaphore.NewWeighted(128), originTurns: semaphore.NewWeighted(128),
-		unsaved: make(chan *page, m.most/PageLen+1024),
-		reading: diskState{patience: diskPatience, rest: diskRest},
-		memory:  m, policy: newPolicy(cfg.Size-m.least, cmp.Or(cfg.Index, 64<<20)),
+		unsaved:  make(chan *page, m.most/PageLen+1024),
+		reading:  diskState{patience: diskPatience, rest: diskRest},
+		referred: must.Get(simplelru.NewLRU[key, struct{}](referralsKept, nil)),
+		memory:   m, policy: newPolicy(cfg.Size-m.least, cmp.Or(cfg.Index, 64<<20)),
 	}
 	c.reading.inUse, c.reading.passOver = context.WithCancel(context.Background())
 	c.ctx, c.stop = context.WithCancel(context.Background())
@@ -150,6 +156,7 @@ func each[T any](ctx context.Context, work <-chan T, do func(T)) {
 func (c *Cache) Drop() {
 	c.mu.Lock()
 	c.memory.clear()
+	c.referred.Purge()
 	files := c.policy.clear()
 	c.mu.Unlock()
 	c.disk.remove(files...)

@@ -42,6 +42,7 @@ const (
 	signalGone
 	signalUnreadable
 	signalNotCached
+	signalReferred
 )
 
 const (
@@ -51,7 +52,18 @@ const (
 
 var errNotCached = errors.New("the gateway has not cached the page")
 
-var signals = map[uint32]error{signalGone: bundleread.ErrGone, signalUnreadable: bundleread.ErrUnreadable, signalNotCached: errNotCached}
+var signals = map[uint32]error{signalGone: bundleread.ErrGone, signalUnreadable: bundleread.ErrUnreadable, signalNotCached: errNotCached,
+	signalReferred: errReferred}
+
+// isSignalled reports whether err is an answer that a sound gateway may give.
+func isSignalled(err error) bool {
+	for _, meaning := range signals {
+		if errors.Is(err, meaning) {
+			return true
+		}
+	}
+	return false
+}
 
 // span is the pages [First, End) of a bundle. The table's page is always a span by itself.
 type span struct {
@@ -84,7 +96,8 @@ func (c *Cache) readerFor(ctx context.Context, s span) (_ *reader, err error) {
 
 type pagesRequest struct {
 	Span       span
-	CachedOnly bool `cbor:"HeldOnly"` // the gateway must not fetch the pages that it lacks
+	CachedOnly bool `cbor:"HeldOnly"`   // the gateway must not fetch the pages that it lacks
+	MayRefer   bool `cbor:",omitempty"` // it may answer with signalReferred
 }
 
 // Register adds the routes that other gateways call.
@@ -111,6 +124,8 @@ func (c *Cache) servePages(w http.ResponseWriter, r *http.Request) {
 	reader, err := c.readerFor(r.Context(), s)
 	if req.CachedOnly || c.peers.current().self.cutOff {
 		reader.end, reader.cachedOnly = s.First, true
+	} else if err == nil && req.MayRefer && c.refers(s) {
+		err = errReferred
 	}
 	for i := s.First; i < s.End && err == nil; i++ {
 		awaited.Store(int64(i))
@@ -170,12 +185,12 @@ func (o *recordWriter) close() {
 }
 
 // read fills pages from another gateway. It checks each page in turn, and then calls done with its edges.
-func (p *peers) read(ctx context.Context, from lender, check pageCheck, pages []*page, done func(bundle.Edges)) (err error) {
+func (p *peers) read(ctx context.Context, from lender, mayRefer bool, check pageCheck, pages []*page, done func(bundle.Edges)) (err error) {
 	if !p.usable(gateway{Peer: from.Peer}) { // it has failed since this fill joined the queue
 		return errNotCached
 	}
 	defer func() {
-		if err != nil && ctx.Err() == nil && !errors.Is(err, errNotCached) && !errors.Is(err, bundleread.ErrGone) && !errors.Is(err, bundleread.ErrUnreadable) {
+		if err != nil && ctx.Err() == nil && !isSignalled(err) {
 			p.shun(from.Peer, err)
 		}
 	}()
@@ -184,7 +199,7 @@ func (p *peers) read(ctx context.Context, from lender, check pageCheck, pages []
 	silence := time.AfterFunc(p.silence, func() { cancel(errors.New("it has gone silent")) })
 	defer silence.Stop()
 
-	body, err := cbor.Marshal(pagesRequest{span{check.ref, pages[0].index, pages[0].index + len(pages)}, from.cachedOnly})
+	body, err := cbor.Marshal(pagesRequest{span{check.ref, pages[0].index, pages[0].index + len(pages)}, from.cachedOnly, mayRefer})
 	if err != nil {
 		return err
 	}

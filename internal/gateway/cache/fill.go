@@ -89,14 +89,8 @@ func (f *fill) trySources() error {
 	ctx, cancel := context.WithCancelCause(f.ctx)
 	defer cancel(nil)
 	f.watchRanks(ctx, cancel)
-	turns := f.peerTurns
-	if f.pages[0].index == tableIndex {
-		turns = f.tableTurns
-	}
 	for _, s := range f.from {
-		err := f.try(ctx, turns, func(ctx context.Context, done func(bundle.Edges)) error {
-			return f.peers.read(ctx, s, f.check, f.pages, done)
-		}, fromPeer)
+		err := f.borrow(ctx, s)
 		if err == nil || errors.Is(err, bundleread.ErrGone) || errors.Is(err, errNewSources) {
 			return err
 		}
@@ -153,6 +147,11 @@ func (f *fill) whyEnded(ctx context.Context) error {
 }
 
 func (f *fill) readOrigin(ctx context.Context, done func(bundle.Edges)) error {
+	return f.readPages(ctx, f.origin.Read, done)
+}
+
+// readPages loads the pages that are left with one of the Origin's reads.
+func (f *fill) readPages(ctx context.Context, read func(context.Context, bundle.Ref, bundle.Table, int, [][]byte, func(bundle.Edges)) error, done func(bundle.Edges)) error {
 	f.cutFrames(ctx, done)
 	if len(f.pages) == 0 {
 		return nil
@@ -174,7 +173,7 @@ func (f *fill) readOrigin(ctx context.Context, done func(bundle.Edges)) error {
 	for i, p := range f.pages {
 		dst[i] = p.data
 	}
-	return f.origin.Read(ctx, f.ref, f.check.table, f.check.start(first.index), dst, done)
+	return read(ctx, f.ref, f.check.table, f.check.start(first.index), dst, done)
 }
 
 // arrivedFor is how many bytes have come for the fill that is loading a page, or 0 if there is none.

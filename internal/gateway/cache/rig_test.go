@@ -31,13 +31,14 @@ type stored struct {
 // rig is gateways' caches on real sockets and folders, in front of one origin that counts what it sends.
 type rig struct {
 	*testing.T
-	ctx     context.Context
-	roster  atomic.Pointer[remote.Roster]
-	bundles sync.Map // generation to stored
-	lastGen atomic.Uint64
-	silence time.Duration
-	sent    atomic.Int64
-	before  atomic.Pointer[func(ctx context.Context, off int64) error] // runs before the origin sends each page
+	ctx      context.Context
+	roster   atomic.Pointer[remote.Roster]
+	bundles  sync.Map // generation to stored
+	lastGen  atomic.Uint64
+	silence  time.Duration
+	sent     atomic.Int64
+	isStaged atomic.Bool                                                // stagers have every bundle
+	before   atomic.Pointer[func(ctx context.Context, off int64) error] // runs before the origin sends each page
 }
 
 type node struct {
@@ -92,6 +93,13 @@ func (r *rig) Read(ctx context.Context, ref bundle.Ref, _ bundle.Table, off int,
 		done(bundle.Edges{Start: must.Get(s.table.EdgeAt(s.body, start)), End: must.Get(s.table.EdgeAt(s.body, off))})
 	}
 	return nil
+}
+
+func (r *rig) ReadFromStagers(ctx context.Context, ref bundle.Ref, table bundle.Table, off int, dst [][]byte, done func(bundle.Edges)) error {
+	if !r.isStaged.Load() {
+		return bundleread.ErrOnlyOnHosts
+	}
+	return r.Read(ctx, ref, table, off, dst, done)
 }
 
 func (*rig) Drop() {}

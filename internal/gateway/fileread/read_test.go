@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"granary/internal/bundleread"
 	"granary/internal/catalog/files"
 	"granary/internal/catalog/remote/remotetest"
 	"granary/internal/catalog/storage"
@@ -62,6 +63,10 @@ func (h *hosts) Read(_ context.Context, ref bundle.Ref, table bundle.Table, off 
 		done(bundle.Edges{Start: start, End: must.Get(table.EdgeAt(body, off))})
 	}
 	return nil
+}
+
+func (*hosts) ReadFromStagers(context.Context, bundle.Ref, bundle.Table, int, [][]byte, func(bundle.Edges)) error {
+	return bundleread.ErrOnlyOnHosts
 }
 
 // store makes a bundle, and returns a term for all of it.
