@@ -65,7 +65,7 @@ type account struct {
 
 func (c *scaleCmd) newPlace(index int) *place {
 	p := &place{scaleCmd: c, seat: c.seatOf(index), index: index, hub: c.deployment(index), stopNodes: func() {}}
-	p.probe = newProbe(c.shared, p.Role == "stager")
+	p.probe = newProbe(c.shared, p.Role == "stager" || p.Role == "gateway")
 	p.hub.Dir, p.hub.started = filepath.Join(c.Dir, p.String()), p.probe.watch
 	p.hub.confine = p.confine
 	if p.Role == "stager" {

@@ -90,6 +90,7 @@ func (r *scaleRun) printSummary(out *figures) {
 	}
 	r.printf("\n%sAll %d files that were hashed on servers had the trainer's SHA-256.\n", r.remarks, r.checked)
 	r.printLimit()
+	r.printFirst(out)
 	r.printUses(calm)
 	r.printCalls(calm)
 	r.printLast(steps)

@@ -8,9 +8,13 @@ var StepRoles = []string{"trainer", "hub", "server"}
 // SerialSHA256 names the cost of hashing one file, which no cores can share.
 const SerialSHA256 = "serial SHA-256"
 
+// NewBytes names the hub's floor for a push with no patches, among those of MeasureStep.
+const NewBytes = "new bytes"
+
 // MeasureStep returns SerialSHA256 and the floor of each of the StepRoles, in processor seconds for a gigabyte. It prints the cost of each pass.
 func MeasureStep(seed uint64, dir string) (map[string]float64, error) {
-	m, err := Measure(seed, dir, 4, Overwrite, Read, Boundaries, ChunkHashes, SHA256, SHA256Many, CRC, Decode, PatchEncode, PatchDecode, NewFile, DirectWrite)
+	m, err := Measure(seed, dir, 4, Overwrite, Read, Boundaries, ChunkHashes, SHA256, SHA256Many, CRC, Decode, PatchEncode, PatchDecode, NewFile, DirectWrite,
+		Hop, TLSHop, Shards)
 	if err != nil {
 		return nil, err
 	}
@@ -18,7 +22,7 @@ func MeasureStep(seed uint64, dir string) (map[string]float64, error) {
 		fmt.Printf("%.3f CPU s/GB: %s\n", c.CPU, c.Pass)
 	}
 	return map[string]float64{"trainer": m.CPU(m.TrainerStep().Uses...), "hub": m.CPU(m.HubStep().Uses...), "server": m.CPU(m.ServerStep().Uses...),
-		SerialSHA256: m.Cost(SHA256).CPU}, nil
+		NewBytes: m.CPU(m.HubPush(1, true).Uses...), SerialSHA256: m.Cost(SHA256).CPU}, nil
 }
 
 func (m Machine) cheapestSHA256() Pass {
