@@ -14,7 +14,7 @@ const NewBytes = "new bytes"
 // MeasureStep returns SerialSHA256 and the floor of each of the StepRoles, in processor seconds for a gigabyte. It prints the cost of each pass.
 func MeasureStep(seed uint64, dir string) (map[string]float64, error) {
 	m, err := Measure(seed, dir, 4, Overwrite, Read, Boundaries, ChunkHashes, SHA256, SHA256Many, CRC, Decode, PatchEncode, PatchDecode, NewFile, DirectWrite,
-		Hop, TLSHop, Shards)
+		Hop, TLSHop, Shards, Code, Seal, Copy)
 	if err != nil {
 		return nil, err
 	}

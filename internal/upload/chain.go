@@ -57,6 +57,7 @@ func (r *race) formChain() {
 	})
 	for i := 1; i < len(chain); i++ {
 		chain[i].source, chain[i].follows = chain[i-1], chain[i-1]
+		r.head = chain[0]
 	}
 	r.sum = sync.OnceValue(func() uint32 { return crc32c.Update(crc32c.Update(0, r.in.body()), r.in.table) })
 }

@@ -135,6 +135,29 @@ func TestGatewayGoesRoundAnyStagerOfAChain(t *testing.T) {
 	}
 }
 
+func TestOnlyAChainThatIsBehindTheOthersLosesItsExcuse(t *testing.T) {
+	s := newStagers(nil)
+	head := func(stager catalog.NodeID, received int64) *stagerCopy {
+		c := &stagerCopy{}
+		c.to.ID = stager
+		c.received.Store(received)
+		s.heads[c] = time.Now().Add(-time.Hour)
+		return c
+	}
+	slow, beside := head(1, 100), head(1, 100)
+	if s.keepsPace(slow) {
+		t.Error("a stager is excused by its own other chain")
+	}
+	head(2, 150)
+	if !s.keepsPace(beside) {
+		t.Error("a chain that is about as slow as the others is not excused")
+	}
+	quick := head(3, 900)
+	if s.keepsPace(slow) || !s.keepsPace(quick) {
+		t.Error("the excuse has not passed to the quick chain alone")
+	}
+}
+
 // failingBody reads a little at a time, and fails when step does.
 type failingBody struct {
 	io.ReadCloser
@@ -185,6 +208,9 @@ func (b flippedBody) Read(p []byte) (int, error) {
 func TestACopyThatChangesAsItIsPassedOnIsNeverRecorded(t *testing.T) {
 	r := newChainRig(t, storage.Copies)
 	r.wrapFetches(func(_ context.Context, _ *stager, body io.ReadCloser) io.ReadCloser { return flippedBody{body} })
+	copies := r.countSent()
 	r.send()
-	r.until("the altered copies are gone", func() bool { return r.used() < int64(r.size)*(storage.Copies+1) })
+	if copies() < 1+storage.Copies {
+		t.Errorf("the gateway sent %.2f copies, so it did not start again", copies())
+	}
 }

@@ -27,6 +27,9 @@ const (
 	// watchEvery is how often the stagers of unfinished copies are looked up in the roster.
 	watchEvery = 200 * time.Millisecond
 
+	// excusedOverdues is how often a chain may be overdue because all are slow. The waits double.
+	excusedOverdues = 2
+
 	// pollRoom is about how often the bundle at the front of the line asks for room.
 	pollRoom = 40 * time.Millisecond
 
@@ -83,15 +86,17 @@ func (w *Writer) stage(ctx context.Context, flow Flow, o storage.Outcome, in *in
 // need no budget, since it is short and many bundles wait for it.
 type race struct {
 	*Writer
-	put      piece.Put
-	in       *incoming
-	quorum   *hedge.Quorum[remote.Member, *stagerCopy]
-	reserved chan *stagerCopy // each copy sends itself here once its stager has reserved room
-	send     chan struct{}    // closed once three stagers have reserved room
-	receipts []storage.Receipt
-	started  int           // how many copies have been started
-	newest   int           // the highest number of a copy that has got room among the first three, or has finished
-	sum      func() uint32 // the CRC-32C of a whole copy
+	put       piece.Put
+	in        *incoming
+	quorum    *hedge.Quorum[remote.Member, *stagerCopy]
+	reserved  chan *stagerCopy // each copy sends itself here once its stager has reserved room
+	send      chan struct{}    // closed once three stagers have reserved room
+	receipts  []storage.Receipt
+	started   int           // how many copies have been started
+	newest    int           // the highest number of a copy that has got room among the first three, or has finished
+	sum       func() uint32 // the CRC-32C of a whole copy
+	isExcused bool          // what excusesHead last said
+	head      *stagerCopy   // the first of the chain, if there is one
 }
 
 // race tries once to write three copies. If three stagers reserve room, it calls reserved and sends
@@ -167,11 +172,11 @@ func (r *race) reservations() (n int) {
 func (r *race) finish(ctx context.Context) error {
 	began := time.Now()
 	var usual, late, overdue, limit <-chan time.Time
-	isChained := r.hasChain()
+	isChained := r.head != nil
 	if isChained {
-		r.stagers.loadChains(r.put.Len)
-		defer r.stagers.loadChains(-r.put.Len)
+		defer r.stagers.beginChain(r.head)()
 	}
+	overdues := 0
 	startJudging := func() {
 		took := time.Since(began)
 		usual, late, overdue = nil, time.Tick(max(copyLate, took/2)), time.After(time.Second+3*took)
@@ -206,11 +211,14 @@ func (r *race) finish(ctx context.Context) error {
 				startJudging()
 			}
 		case <-late:
-			if r.relieve(ctx) && len(r.receipts) == 0 {
+			if !r.excusesHead() && r.relieve(ctx) && len(r.receipts) == 0 {
 				late = nil // if all copies are slow, more spares cannot help
 			}
 		case <-overdue:
-			r.rescue(ctx)
+			overdues++
+			if overdues > excusedOverdues || !r.isExcused || len(r.receipts) > 0 {
+				r.rescue(ctx)
+			}
 			overdue = time.After(time.Since(began))
 		case <-watch.C:
 			r.watch(ctx)

@@ -9,6 +9,15 @@ import (
 	"granary/internal/catalog/storage"
 )
 
+// excusesHead reports whether a chain without a receipt is late only as all chains are, so that more copies would make it worse.
+func (r *race) excusesHead() bool {
+	r.isExcused = len(r.receipts) == 0 && r.head.received.Load() > r.head.noted && r.stagers.keepsPace(r.head)
+	if r.isExcused {
+		r.laggards() // this notes how far the copies are
+	}
+	return r.isExcused
+}
+
 // relieve goes round the laggards and gives them spares, as far as the budget allows. It reports whether it did anything.
 func (r *race) relieve(ctx context.Context) (acted bool) {
 	laggards := r.laggards()

@@ -26,8 +26,8 @@ type stagers struct {
 	// unchained has the time until which a stager gets its copies from this gateway, and passes none on.
 	unchained map[catalog.NodeID]time.Time
 
-	chained int64   // the bytes of the bundles that are on their way down chains
-	rate    float64 // the bytes a second that chains have together taken of late
+	heads map[*stagerCopy]time.Time // the first copy of each chain that is under way, and when it began
+	rate  float64                   // the bytes a second that chains have together taken of late
 }
 
 // firstRate is a guess at stagers.rate, until there are bundles to go by.
@@ -38,7 +38,8 @@ const shunFor = 5 * time.Second
 
 func newStagers(c *remote.Client) *stagers {
 	return &stagers{cluster: c, budget: hedge.Budget{Spares: 1, Per: 5, Burst: 8},
-		sending: map[catalog.NodeID]int64{}, shunned: map[catalog.NodeID]time.Time{}, unchained: map[catalog.NodeID]time.Time{}, rate: firstRate}
+		sending: map[catalog.NodeID]int64{}, shunned: map[catalog.NodeID]time.Time{}, unchained: map[catalog.NodeID]time.Time{},
+		heads: map[*stagerCopy]time.Time{}, rate: firstRate}
 }
 
 // ranked lists the stagers that may take a copy of the generation, best first. Its keeper (see package kept) comes
@@ -98,22 +99,49 @@ func (s *stagers) mayChain(id catalog.NodeID) bool {
 	return time.Now().After(s.unchained[id])
 }
 
-func (s *stagers) loadChains(delta int64) {
+// beginChain counts a chain as under way until end is called.
+func (s *stagers) beginChain(head *stagerCopy) (end func()) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.chained += delta
+	s.heads[head] = time.Now()
+	return func() {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		delete(s.heads, head)
+	}
+}
+
+// chained is the bytes of the bundles that are on their way down chains. The caller must have locked mu.
+func (s *stagers) chained() (sum float64) {
+	for head := range s.heads {
+		sum += float64(head.race.put.Len)
+	}
+	return sum
+}
+
+// keepsPace reports whether other stagers head chains too, and take their bytes at most twice as fast as this one.
+func (s *stagers) keepsPace(head *stagerCopy) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	var bytes, seconds float64
+	for other, began := range s.heads {
+		if other.to.ID != head.to.ID {
+			bytes, seconds = bytes+float64(other.received.Load()), seconds+time.Since(began).Seconds()
+		}
+	}
+	return seconds > 0 && 2*float64(head.received.Load())/time.Since(s.heads[head]).Seconds() >= bytes/seconds
 }
 
 // usualTime is how long a chain should take for its first copy, given the others that share the links with it now.
 func (s *stagers) usualTime() time.Duration {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return time.Duration(float64(s.chained) / s.rate * float64(time.Second))
+	return time.Duration(s.chained() / s.rate * float64(time.Second))
 }
 
 // noteTime learns from a chain whose first copy has just been synced.
 func (s *stagers) noteTime(took time.Duration) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.rate += (float64(s.chained)/took.Seconds() - s.rate) / 4
+	s.rate += (s.chained()/took.Seconds() - s.rate) / 4
 }
