@@ -30,8 +30,8 @@ type stagers struct {
 	rate  float64                   // the bytes a second that chains have together taken of late
 }
 
-// firstRate is a guess at stagers.rate, until there are bundles to go by.
-const firstRate = 250e6
+// firstRate is a guess at stagers.rate, until there are bundles to go by. It is low, since one quick bundle corrects that.
+const firstRate = 50e6
 
 // shunFor is how long a stager is ranked after the others that are up, once it has failed or a spare has overtaken it.
 const shunFor = 5 * time.Second

@@ -19,7 +19,8 @@ Whole = dict[str, str | int]  # a file, as the program is told of it
 
 def _copying_takes_all_cores(tensors: Iterable[torch.Tensor]) -> bool:
     """A push beside such a copy ends no sooner, and makes the pause many times as long, since torch's threads wait for one another after each tensor."""
-    return torch.get_num_threads() >= max(len(os.sched_getaffinity(0)) // 2, 2) and all(tensor.is_cpu for tensor in tensors)
+    cores = len(os.sched_getaffinity(0))
+    return torch.get_num_threads() >= max(cores // 2, min(cores, 2)) and all(tensor.is_cpu for tensor in tensors)
 
 
 class Filling:
@@ -61,12 +62,12 @@ class Filling:
 
     def _add(self, entry: Entry, tensor: torch.Tensor, lasts: bool) -> None:
         if isinstance(tensor, DTensor):
-            if self._exchange:
-                self._exchange.meet()
             if self._exchange and self._exchange.takes(tensor):
                 self._exchange.add(entry, tensor, lasts)
                 return
-            if not self._exchange and tensor.device_mesh.size() > 1:
+            if self._exchange:
+                self._exchange.meet((entry.name, tensor.dtype, entry.shape, tensor.placements))
+            elif tensor.device_mesh.size() > 1:
                 raise TensorError(f"{entry.name!r} is spread over several ranks: give the Publisher their group, and call it on each")
             tensor = tensor.full_tensor()
         if entry.file.owner == self._rank and entry.offset is None:
