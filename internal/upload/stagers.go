@@ -23,14 +23,23 @@ type stagers struct {
 	mu      sync.Mutex
 	sending map[catalog.NodeID]int64 // bytes of the copies under way
 	shunned map[catalog.NodeID]time.Time
+	// unchained has the time until which a stager gets its copies from this gateway, and passes none on.
+	unchained map[catalog.NodeID]time.Time
+
+	heads map[*stagerCopy]time.Time // the first copy of each chain that is under way, and when it began
+	rate  float64                   // the bytes a second that chains have together taken of late
 }
+
+// firstRate is a guess at stagers.rate, until there are bundles to go by. It is low, since one quick bundle corrects that.
+const firstRate = 50e6
 
 // shunFor is how long a stager is ranked after the others that are up, once it has failed or a spare has overtaken it.
 const shunFor = 5 * time.Second
 
 func newStagers(c *remote.Client) *stagers {
 	return &stagers{cluster: c, budget: hedge.Budget{Spares: 1, Per: 5, Burst: 8},
-		sending: map[catalog.NodeID]int64{}, shunned: map[catalog.NodeID]time.Time{}}
+		sending: map[catalog.NodeID]int64{}, shunned: map[catalog.NodeID]time.Time{}, unchained: map[catalog.NodeID]time.Time{},
+		heads: map[*stagerCopy]time.Time{}, rate: firstRate}
 }
 
 // ranked lists the stagers that may take a copy of the generation, best first. Its keeper (see package kept) comes
@@ -76,4 +85,63 @@ func (s *stagers) shun(id catalog.NodeID) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.shunned[id] = time.Now().Add(shunFor)
+}
+
+func (s *stagers) unchain(id catalog.NodeID) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.unchained[id] = time.Now().Add(shunFor)
+}
+
+func (s *stagers) mayChain(id catalog.NodeID) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return time.Now().After(s.unchained[id])
+}
+
+// beginChain counts a chain as under way until end is called.
+func (s *stagers) beginChain(head *stagerCopy) (end func()) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.heads[head] = time.Now()
+	return func() {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		delete(s.heads, head)
+	}
+}
+
+// chained is the bytes of the bundles that are on their way down chains. The caller must have locked mu.
+func (s *stagers) chained() (sum float64) {
+	for head := range s.heads {
+		sum += float64(head.race.put.Len)
+	}
+	return sum
+}
+
+// keepsPace reports whether other stagers head chains too, and take their bytes at most twice as fast as this one.
+func (s *stagers) keepsPace(head *stagerCopy) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	var bytes, seconds float64
+	for other, began := range s.heads {
+		if other.to.ID != head.to.ID {
+			bytes, seconds = bytes+float64(other.received.Load()), seconds+time.Since(began).Seconds()
+		}
+	}
+	return seconds > 0 && 2*float64(head.received.Load())/time.Since(s.heads[head]).Seconds() >= bytes/seconds
+}
+
+// usualTime is how long a chain should take for its first copy, given the others that share the links with it now.
+func (s *stagers) usualTime() time.Duration {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return time.Duration(s.chained() / s.rate * float64(time.Second))
+}
+
+// noteTime learns from a chain whose first copy has just been synced.
+func (s *stagers) noteTime(took time.Duration) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.rate += (s.chained()/took.Seconds() - s.rate) / 4
 }
