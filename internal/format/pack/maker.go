@@ -35,7 +35,7 @@ type Maker struct {
 	// Checked, if it is set, is shown each block's decoded bytes once they have matched their hashes, and where they lie in the
 	// bundle. Spans call it side by side.
 	Checked func(at int, data []byte)
-	// Known stands in for the bundles that it has, wherever they serve as a base.
+	// Known stands in for the bundles that it has, wherever they serve as a base, and for the one that Code reads.
 	Known Known
 	// Into, if it is set, is asked when the first span begins. It may return memory for all the bundle's decoded bytes, which are left there.
 	Into func() []byte
@@ -57,7 +57,9 @@ func (m Maker) Code(hash xet.Hash, plan patch.Plan) (*Member, error) {
 		j.blocks = append(j.blocks, Block{Chunks: n})
 	}
 	j.code = func(w *workbench, b extent) (_ []byte, err error) {
-		if _, err = w.reader.appendStretch(w.data[:0], Stretch{hash, b.from, b.to}); err != nil {
+		if m.Known.has(hash) { // If those bytes are wrong, the check fails.
+			copy(w.data, m.Known[hash].Bytes[b.from:b.to])
+		} else if _, err = w.reader.appendStretch(w.data[:0], Stretch{hash, b.from, b.to}); err != nil {
 			return nil, err
 		}
 		return w.encode(b.of(j.plan))

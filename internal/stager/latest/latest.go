@@ -243,6 +243,17 @@ func (s *Store) letGo(e *entry) {
 	}
 }
 
+// Forget frees a bundle's room for others.
+func (s *Store) Forget(hash xet.Hash) {
+	if s == nil {
+		return
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.putOff = slices.DeleteFunc(s.putOff, func(b described) bool { return b.hash == hash })
+	s.forget(hash)
+}
+
 // Drop forgets every bundle.
 func (s *Store) Drop() {
 	s.mu.Lock()

@@ -54,6 +54,9 @@ func (t *task) adoptOn(ctx context.Context, sent Sent, patched pushed.Bundle, an
 	if err == nil {
 		t.coder.remember(src, member)
 	}
+	if err == nil && l.endsChain() {
+		chainsEnded.WithLabelValues("during").Inc()
+	}
 	return l, member, err
 }
 

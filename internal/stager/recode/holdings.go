@@ -22,6 +22,7 @@ import (
 	"granary/internal/catalog/storage"
 	"granary/internal/clock"
 	"granary/internal/control/leaderapi"
+	"granary/internal/format/bundle"
 	"granary/internal/format/xet"
 	"granary/internal/must"
 	"granary/internal/rpc"
@@ -68,24 +69,32 @@ type holding struct {
 type holdings struct {
 	coder   *Coder
 	steps   *activity
+	bases   *newBases
 	live    *lru.Cache[xet.Hash, holding]
 	filling sync.Mutex // is locked during the work on one bundle
 
 	mu               sync.Mutex
 	untold, unfilled map[xet.Hash]bool
+	unended          map[xet.Hash]lastLink
 	since            time.Time // from when those have waited for a calm
 }
 
-func newHoldings(coder *Coder, steps *activity) *holdings {
-	return &holdings{coder: coder, steps: steps, live: must.Get(lru.New[xet.Hash, holding](mostRemembered)),
-		untold: map[xet.Hash]bool{}, unfilled: map[xet.Hash]bool{}}
+func newHoldings(coder *Coder, bases *newBases) *holdings {
+	return &holdings{coder: coder, steps: bases.steps, bases: bases, live: must.Get(lru.New[xet.Hash, holding](mostRemembered)),
+		untold: map[xet.Hash]bool{}, unfilled: map[xet.Hash]bool{}, unended: map[xet.Hash]lastLink{}}
 }
 
 // made notes a patch that this stager has stored.
-func (h *holdings) made(b Sent, l Leaning) {
+func (h *holdings) made(b Sent, l Leaning, ref bundle.Ref, depth int) {
 	base := l.bases[l.mainBase()].Ref
 	h.note(newest{Flow: b.Flow, Hash: b.Hash, Replaces: b.MostNamed(), Base: base.Gen, Maker: h.coder.cluster.Self().ID}, h.untold)
 	go h.coder.bundles.Shelf.Hold(base) //nolint:errcheck // the copy is here, or there was no room for it
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if endsChain(b.Hash, depth) && len(h.unended) < mostWanted {
+		h.unended[b.Hash] = lastLink{b.Flow, ref, b.Plan}
+		delete(h.untold, b.Hash)
+	}
 }
 
 // wasMadeElsewhere reports whether another holder has stored the previous version, and so has it at hand.
@@ -97,6 +106,7 @@ func (h *holdings) wasMadeElsewhere(b leaderapi.BundlePlan) bool {
 func (h *holdings) hear(_ context.Context, all []newest) (none struct{}, _ error) {
 	for _, b := range all {
 		h.note(b, h.unfilled)
+		h.coder.Latest.Forget(b.Replaces) // Its successor was made elsewhere, and so will the next be.
 	}
 	return none, nil
 }
@@ -108,11 +118,15 @@ func (h *holdings) note(b newest, todo map[xet.Hash]bool) {
 	defer h.mu.Unlock()
 	delete(h.untold, b.Replaces)
 	delete(h.unfilled, b.Replaces)
+	delete(h.unended, b.Replaces)
 	if len(todo) < mostRemembered {
 		todo[b.Hash] = true
 	}
-	unfilled.Set(float64(len(h.untold) + len(h.unfilled)))
+	unfilled.Set(float64(h.waiting()))
 }
+
+// waiting counts the things to do. The caller has locked mu.
+func (h *holdings) waiting() int { return len(h.untold) + len(h.unfilled) + len(h.unended) }
 
 // take removes up to n bundles from a list of things to do, and returns those that are live.
 func (h *holdings) take(todo map[xet.Hash]bool, n int) (live []holding) {
@@ -155,17 +169,18 @@ func (h *holdings) run(ctx context.Context) {
 		}
 		for h.isCalm() && ctx.Err() == nil {
 			h.tell(ctx, h.take(h.untold, mostRemembered))
-			some := h.take(h.unfilled, fillsAtOnce)
-			if len(some) == 0 {
+			links, some := h.takeLinks(), h.take(h.unfilled, fillsAtOnce)
+			if len(links)+len(some) == 0 {
 				break
 			}
+			h.endChains(ctx, links)
 			h.fill(ctx, slices.DeleteFunc(some, func(b holding) bool { return isOneAway && !h.coder.bundles.Shelf.HasMost(b.Base) }))
 		}
 		h.mu.Lock()
-		if len(h.untold)+len(h.unfilled) == 0 {
+		if h.waiting() == 0 {
 			h.since = time.Now()
 		}
-		unfilled.Set(float64(len(h.untold) + len(h.unfilled)))
+		unfilled.Set(float64(h.waiting()))
 		h.mu.Unlock()
 	}
 }

@@ -3,7 +3,7 @@ package recode
 // This file decides whether a version leans on a patched one, or on the plain bases. journal/second-level.md and journal/chains.md have the figures.
 //
 // A pushed version is stored as it came, on the previous one, so a run's versions form chains. A chain ends after a few steps, since a
-// reader applies all of its patches. The next version is coded again, and so is every one that was not pushed as a patch.
+// reader applies all of its patches. Its last version is then coded again between steps, or else the next one as it comes. So is every one that was not pushed as a patch.
 //
 // Those versions form groups. The first of each leans on the plain bases, and is the intermediate on which the others lean.
 // Their patches grow as training moves on. Once one has cost more than the group's mean version, the next begins a new group.
@@ -26,8 +26,8 @@ const (
 	mostBasesOfIntermediate = (storage.MaxBases-pack.MaxBases)/storage.MaxIntermediates - 1
 )
 
-// A chain's depth when it ends is equally likely to be any of these. So each step codes a part of its bundles again, and none all.
-const shortestChain, longestChain = 3, 6
+// A chain's depth when it ends is equally likely to be any of these. So a part of each step's bundles is coded again, and of none all.
+const shortestChain, longestChain = 5, pack.MaxDepth
 
 // level is a patched bundle that the previous version is or leans on.
 type level struct {

@@ -49,6 +49,12 @@ func (a *activity) times() (busy, idle time.Duration) {
 	return a.ended.Sub(a.began), time.Since(a.ended)
 }
 
+// isBetween reports whether a step has ended, and the next has not begun.
+func (a *activity) isBetween() bool {
+	_, idle := a.times()
+	return idle >= calmFor
+}
+
 // awaitLull waits for the end of a step, and for half as long as that took. Other stagers finish their part meanwhile, and servers fetch it.
 func (a *activity) awaitLull(ctx context.Context) {
 	for began := time.Now(); time.Since(began) < lullAwaited; {

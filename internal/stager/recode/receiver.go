@@ -44,7 +44,7 @@ type Receiver struct {
 	coder   *Coder
 	hasher  *hashrelay.Worker
 	batches batches
-	bases   newBases
+	bases   *newBases
 	steps   *activity
 
 	holdings *holdings
@@ -64,10 +64,10 @@ const leastForFetches = 2 * (xet.MaxBundleLen + xet.MaxBundleLen/4)
 // Any of them takes what one bundle needs if that is more. It lends the bytes that it has rebuilt to the hasher.
 func NewReceiver(coder *Coder, hasher *hashrelay.Worker, memory int64) *Receiver {
 	steps := new(activity)
-	return &Receiver{coder: coder, hasher: hasher, steps: steps, holdings: newHoldings(coder, steps), requests: newRequests(memory / 2),
+	bases := &newBases{makePlain: coder.plainMaker(), steps: steps}
+	return &Receiver{coder: coder, hasher: hasher, steps: steps, bases: bases, holdings: newHoldings(coder, bases), requests: newRequests(memory / 2),
 		patches: fair.NewPool(memory), fetches: fair.NewPool(max(memory, leastForFetches)), working: fair.NewPool(memory),
 		places: fair.NewPool(2 * int64(max(runtime.GOMAXPROCS(0), 2))), turns: fair.NewPool(2 * allTurns),
-		bases: newBases{makePlain: coder.plainMaker(), steps: steps},
 		// A user has half of the memory, and each pack takes twice its length. One can be filled while two are recorded.
 		batches: batches{packer: coder.packer, fullLen: int(min(fullPack, memory/12)), flows: map[upload.Flow]*batching{}}}
 }
@@ -135,7 +135,7 @@ func (r *Receiver) storeOnce(ctx context.Context, a *arrival) (_ bundle.Ref, lea
 	endRecord(ref.Gen != 0)
 	t.room.shrinkTo(0)
 	if ref.Gen != 0 {
-		r.holdings.made(a.Sent, leaning)
+		r.holdings.made(a.Sent, leaning, ref, member.Index().Depth())
 	}
 	if ref.Gen != 0 && (leaning.NeedsNewBase(member) || leaning.isClosing()) {
 		r.bases.want(a.Flow, leaning.mainBase(), ref)
