@@ -13,11 +13,9 @@ func TestChainsEndBetweenStepsIfThereIsACalm(t *testing.T) {
 	ended := func(when string) float64 {
 		return metric(t, c.Nodes("stager"), `granary_chains_ended_total{when="`+when+`"}`)
 	}
-	versions := map[string]contents{}
 	step := func() {
-		files := contentsOf(t, r.cp)
-		versions[r.trainer.push(anyAmount, repo, files.inFolder(t)).Commit] = files
 		r.cp = r.cp.Next(checkpoint.SmallStep)
+		r.trainer.push(anyAmount, repo, contentsOf(t, r.cp).inFolder(t))
 	}
 	step()
 	for range pack.MaxDepth + 1 {
@@ -33,8 +31,6 @@ func TestChainsEndBetweenStepsIfThereIsACalm(t *testing.T) {
 		step()
 	}
 	must(t, c.Sim("drop-caches"))
-	for commit, files := range versions {
-		r.trainer.serves(repo, files, "--revision", commit)
-	}
-	granary(t, c, "fsck", "--deep")
+	pull(t, c, repo, r.cp)
+	granary(t, c, "fsck", "--deep") // It rebuilds every version.
 }
