@@ -80,6 +80,7 @@ func (n *Node) Routes() http.Handler {
 	n.Raft.Register(mux)
 	remote.ProposeMethod.Handle(mux, n.propose)
 	remote.QueryMethod.Handle(mux, n.query)
+	remote.BatchMethod.Handle(mux, n.queryBatch)
 	remote.PeekMethod.Handle(mux, n.peek)
 	remote.AwaitMethod.Handle(mux, n.await)
 	remote.ClaimMethod.Handle(mux, n.claim)
@@ -103,6 +104,11 @@ func (n *Node) Run(ctx context.Context) error {
 
 func (n *Node) view(f func(*catalog.View) error) error {
 	return n.Raft.View(func(r pebble.Reader) error { return f(catalog.NewView(r)) })
+}
+
+// viewAsLeader is for every reply but a peek's: see consensus.Node.Confirm.
+func (n *Node) viewAsLeader(f func(*catalog.View) error) error {
+	return n.Raft.ViewAsLeader(func(r pebble.Reader) error { return f(catalog.NewView(r)) })
 }
 
 // claim tells a node that is looking for the leader whether this one leads, and which control nodes there are.

@@ -9,8 +9,10 @@ import (
 	"sync"
 
 	"granary/internal/client/xetupload"
+	"granary/internal/format/likeness"
 	"granary/internal/format/patch"
 	"granary/internal/format/pushed"
+	"granary/internal/format/safetensors"
 )
 
 // earlierVersion is some files that the hub has. Its methods are called concurrently.
@@ -44,28 +46,51 @@ func (heldVersion) release()                         {}
 func (m *InMemory) planAgainst(earlier earlierVersion) (plan patch.Plan, bases map[string]*InMemory) {
 	tensors, _ := m.tensors()
 	bases = map[string]*InMemory{}
-	for i, t := range tensors {
-		s := patch.Segment{Offset: t.From, Len: int(t.To - t.From), Kind: patch.KindOf(t.Dtype)}
-		if holder := earlier.holder(t.Name); holder != nil {
-			_, held := holder.tensors()
-			if old := held[t.Name]; old.Identity == t.Identity && old.To-old.From == t.To-t.From {
-				s.Base, s.BaseOffset, bases[holder.Path] = holder.Path, old.From, holder
-			}
+	plan = likeness.PairTensors(tensors, func(t safetensors.Tensor) (none patch.Segment) {
+		holder := earlier.holder(t.Name)
+		if holder == nil {
+			return none
 		}
-		if i == 0 && s.BaseOffset == s.Offset { // The headers are equally long, and probably the same.
-			plan = plan.Append(patch.Segment{Len: int(s.Offset), Kind: patch.Bytes, Base: s.Base})
+		_, held := holder.tensors()
+		old := held[t.Name]
+		if old.Identity != t.Identity {
+			return none
 		}
-		plan = plan.Append(s)
+		bases[holder.Path] = holder
+		return patch.Segment{Base: holder.Path, BaseOffset: old.From, Len: int(old.To - old.From)}
+	})
+	if len(plan) == 0 {
+		return nil, nil
+	} else if first := &plan[0]; first.Offset == tensors[0].From && first.BaseOffset == first.Offset {
+		*first = patch.Segment{Len: int(first.End()), Base: first.Base} // The headers are equally long, and probably the same.
 	}
-	return patch.Plan(plan.Within(0, int64(len(m.Bytes)))), bases
+	return withKinds(patch.Plan(plan.Within(0, int64(len(m.Bytes)))), tensors), bases
+}
+
+func (m *InMemory) view(from, to int64) ([]byte, error) {
+	if from < 0 || to > int64(len(m.Bytes)) {
+		return nil, io.ErrUnexpectedEOF
+	}
+	return m.Bytes[from:to], nil
 }
 
 func (m *InMemory) readAt(into []byte, offset int64) error {
-	if offset < 0 || offset+int64(len(into)) > int64(len(m.Bytes)) {
-		return io.ErrUnexpectedEOF
-	}
-	copy(into, m.Bytes[offset:])
-	return nil
+	view, err := m.view(offset, offset+int64(len(into)))
+	copy(into, view)
+	return err
+}
+
+// heldInPlace is an xetupload.InPlace.
+type heldInPlace struct {
+	file  *InMemory
+	bases map[string]*InMemory
+}
+
+func (h heldInPlace) View(from, to int64) ([]byte, error) { return h.file.view(from, to) }
+func (heldInPlace) Close() error                          { return nil }
+
+func (h heldInPlace) ViewBase(base string, from, to int64) ([]byte, error) {
+	return h.bases[base].view(from, to)
 }
 
 // baseIn returns nil unless a sample shows that patches are worth having for the file.
@@ -87,7 +112,7 @@ func (m *InMemory) baseIn(earlier earlierVersion, refused func(why error)) *xetu
 	if !isWorth {
 		return nil
 	}
-	return &xetupload.Base{Plan: plan, Read: read, ReadAgain: m.readAt, Refused: refused,
+	return &xetupload.Base{Plan: plan, Read: read, InPlace: heldInPlace{m, bases}, ReadAgain: m.readAt, Refused: refused,
 		SHA256: func(base string) (string, error) { return bases[base].sha256, nil }}
 }
 

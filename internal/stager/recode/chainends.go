@@ -58,7 +58,7 @@ func (h *holdings) takeLinks() (links []lastLink) {
 	return links
 }
 
-// endChains gives up when a step begins, since its bundles would lean on patches that are being replaced. Either way the other holders
+// endChains gives up when a step begins, since that ends these chains itself. Either way the other holders
 // are told only now, and so fetch one pack.
 func (h *holdings) endChains(ctx context.Context, links []lastLink) {
 	h.filling.Lock()

@@ -72,7 +72,7 @@ func NewReceiver(coder *Coder, hasher *hashrelay.Worker, memory int64) *Receiver
 		batches: batches{packer: coder.packer, fullLen: int(min(fullPack, memory/12)), flows: map[upload.Flow]*batching{}}}
 }
 
-// Run makes new bases and fills this stager's copies until ctx ends. Each takes the memory of one more bundle.
+// Run makes new bases, and ends chains and fills this stager's copies, until ctx ends. Each of the two takes about the memory of one more bundle.
 func (r *Receiver) Run(ctx context.Context) {
 	var loops sync.WaitGroup
 	loops.Go(func() { r.bases.run(ctx) })
@@ -136,6 +136,8 @@ func (r *Receiver) storeOnce(ctx context.Context, a *arrival) (_ bundle.Ref, lea
 	t.room.shrinkTo(0)
 	if ref.Gen != 0 {
 		r.holdings.made(a.Sent, leaning, ref, member.Index().Depth())
+		intermediates, _ := r.coder.intermediates.Get(a.Hash)
+		r.coder.lineages.expect(a.Flow, a.Hash, intermediates)
 	}
 	if ref.Gen != 0 && (leaning.NeedsNewBase(member) || leaning.isClosing()) {
 		r.bases.want(a.Flow, leaning.mainBase(), ref)
@@ -147,6 +149,7 @@ func (r *Receiver) storeOnce(ctx context.Context, a *arrival) (_ bundle.Ref, lea
 func (t *task) adoptInTurn(ctx context.Context, a *arrival) (Leaning, *pack.Member, error) {
 	question := t.coder.announce(a.Plan)
 	defer question.withdraw()
+	question.shareWithCohort()
 	if err := t.takePlace(ctx, a); err != nil {
 		return Leaning{}, nil, err
 	}
