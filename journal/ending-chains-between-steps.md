@@ -23,7 +23,7 @@ If there is no calm, as on a stager that many runs keep busy, the next version e
 
 Such a version is stored twice, and the longer chains pay for most of that. The price is a cold read's: by [the earlier figures](chains.md#what-cold-reads-pay), a level costs up to a tenth more bytes and a fifth more of a gateway's CPU. We did not time it again.
 
-A stager also forgets a version in its memory once it hears that another has made the next. At full size that memory holds 112 bundles, and the stagers that had more took 13 to 28 from the base. This was not timed by itself.
+A stager also forgets a version in its memory once it hears that another has made the next. At full size that memory holds 112 bundles, and the stagers that had more took up to 28 from the base. This was not timed by itself.
 
 ## Measured
 
@@ -32,7 +32,7 @@ A stager also forgets a version in its memory once it hears that another has mad
 | Three runs each | `8808f2d8` | `485746e9` |
 |---|---|---|
 | Waited for the host, s | 1,448; 175; 440 | 1,195; 2; 433 |
-| The median stager's CPU in a push of steps 8 to 16, s/GB | 3.5; 2.0; 2.7 | **2.0; 1.5; 1.9** |
+| The median stager's CPU in a push of steps 8 to 16, s/GB | 3.5; 2.0; 2.7 | **2.0; 1.5; 1.8** |
 | The median push, s | 6.07; 2.94; 3.97 | **3.54; 2.45; 3.09** |
 | The slowest, s | 7.26; 3.58; 4.54 | 4.99; 2.96; 3.80 |
 | Stagers' CPU with the work between steps, s/GB | 4.18; 2.37; 3.30 | 3.52; 2.35; 3.06 |
