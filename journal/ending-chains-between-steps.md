@@ -57,9 +57,11 @@ In step 7 at full size they sent 15.2 times the patch. The shards, spares and fe
 
 ## Thirty steps, dense steps, and the first
 
-These are single runs of 650 MB on four loaded cores, from before this change.
+These are single runs on four loaded cores: of 650 MB and from before this change, unless said.
 
 - **32 steps** stored 1.7 times the trainers' patches. Stagers sent 8.8 times the patch in step 3, and 8.5 to 20 in steps 27 to 32. No new base was due yet. The model has them from about step 26, and they then double what a run stores.
-  Times were disturbed, and staging never filled, so the eviction of old packs was not tried.
+  Times were disturbed, and staging never filled.
+- **32 steps with short staging,** after the change: 270 MB with `--change trained`, and 300 MB on each of four stagers. They evicted 0.6 GB, made three new bases, and read nothing from hosts. The commit took 1.1 s in step 17 and in step 30; earlier steps ran beside tests.
+  Patches of 2% end half of their chains by size, and so still during a step. Gateways staged 11 of about 256 bundles plain, and 12 before the change. We did not find out why.
 - **Dense steps** store only 1.1 times their patch, but that is a fifth of the weights, and stagers send it nine times. System calls and AES were half of a profile, and decoding an eighth. We found nothing to tune in the coding.
 - **The first step** took 7.39 s at full size, as the median one did. Its 3.7 times the floor includes filling holders and memory after it. Filling second holders beforehand would copy every large upload once more, so that stays unmerged.
