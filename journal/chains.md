@@ -40,7 +40,7 @@ In random histories with chains of four, the longest stay of a deleted chunk was
 
 A chain grows only by a patch that follows one bundle in order. Otherwise the indexes would branch at each level, and each level would need memory for sweeps. So bundles of many small files stay in groups.
 
-**Not built: ending chains in the background.** By the first table that would take 0.3 s/GB out of the push. But the version would be stored twice, which by arithmetic adds a sixth to what is stored and sent, and misses the goal of 10 for the latter.
+**Not built at first: [ending chains in the background](ending-chains-between-steps.md).** By the first table that would take 0.3 s/GB out of the push. But the version would be stored twice, which by arithmetic adds a sixth to what is stored and sent, and misses the goal of 10 for the latter.
 
 ## What cold reads pay
 
