@@ -32,8 +32,8 @@ const labSchedule = "3:alone,5:alone,6:late,8:state,9:resume,10:churn,12:state,1
 
 const (
 	stateRun = "state"
-	// storedShare is what the hub stores of generated bf16.
-	storedShare = 0.88
+	// storedShare is what the hub stores of generated bf16 that `granary push` sends as byte planes.
+	storedShare = 0.67
 )
 
 func (c *labCmd) Validate() error {

@@ -88,6 +88,10 @@ func TestLivePacksOutlastBasesAndOldOnesGoFirst(t *testing.T) {
 	p.want(p.copies[base], now.Add(beat), true)
 	now = now.Add(2 * beat)
 	p.add(state, now)
+	for range 50 { // Wanting a base again and again within a step does not make the packs seem older.
+		p.want(p.copies[base], now, true)
+		now = now.Add(2 * time.Second)
+	}
 	for _, want := range []uint64{oldPack, state, base, livePack} {
 		if e, _ := p.victim(now, false, false); e != nil != (want == oldPack || want == state) {
 			t.Errorf("with generation %d next, a fill would evict %+v", want, e)

@@ -76,7 +76,7 @@ func (p *policy) add(gen uint64, now time.Time) *entry {
 
 // want notes that a push has built on a copy, which makes it proven.
 func (p *policy) want(e *entry, now time.Time, asBase bool) {
-	const withinAStep = time.Second
+	withinAStep := min(max(p.beat/2, time.Second), 30*time.Second) // A base is wanted again by neighbours and by second tries.
 	if since := now.Sub(e.used); asBase && since > withinAStep {
 		p.beat = max(since, p.beat-p.beat/16)
 	}
@@ -162,7 +162,7 @@ func (p *policy) victim(now time.Time, forUpload, surge bool) (*entry, Pages) {
 // oldestButLivePacks returns the oldest unproven copy that the next steps will not read, or nil. A pack that has missed a step has been left behind.
 func (p *policy) oldestButLivePacks(now time.Time) *entry {
 	for at := p.unproven.Front(); at != nil; at = at.Next() {
-		if e := at.Value.(*entry); !e.isForSteps || now.Sub(e.used) >= p.beat+p.beat/2 {
+		if e := at.Value.(*entry); !e.isForSteps || now.Sub(e.used) >= 2*p.beat {
 			return e
 		}
 	}
