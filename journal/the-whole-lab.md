@@ -35,9 +35,9 @@ Now a pack that was made or read within two beats goes last. A stager learns the
 
 **The reads fell to a sixth, and the time did not clearly fall. The goal is missed.** What is left:
 
-- **Keepers are uneven.** One stager had 112 of the 533 bases and room for about 80, while two others had room for extra copies. In the beat of 13.3 s, the others had done after about 7.
+- **Keepers are uneven.** One stager had 112 of the 533 bases and room for about 80, while two others had room for extra copies. In the beat of 13.3 s, the others were all but idle after 7.
   A base that its keeper has no room for should move to its second holder, and count as a base there. That is the next thing to build.
-- **Each step evicts about a twentieth of the bases,** for the three staged copies of its packs and for the feed. Between steps that room goes to extra copies, and not to the missing bases.
+- **Each step evicts 5 to 9% of the bases,** for the three staged copies of its packs and for the feed. Between steps that room goes to extra copies, and not to the missing bases.
 - **Some packs were still lost:** in that beat, one stager had 44 cold bundles and read only 243 MB. Second tries within a step shortened the learned beat, which is the likely cause. That is mended, and not measured again.
 - A base that only partly fits is read whole from the hosts.
 
