@@ -1,7 +1,7 @@
 package pullapi
 
-// This file sends chunks. What `granary push` stored as byte planes goes as it is. Floats that are stored otherwise, as after
-// a stock upload or as a patch, are coded on the way: see planes.go.
+// This file sends chunks. What `granary push` stored as byte planes goes as it is. A version that is stored as a patch
+// is rebuilt uncompressed, and may be coded on the way: see planes.go.
 
 import (
 	"net/http"

@@ -110,9 +110,10 @@ func (c *spanCoder) join(key spanKey, s span) (_ *codedSpan, isNew bool) {
 		coded.users++
 		return coded, false
 	}
-	size := s.within(s.table.Offset).Len() + spanOverhead
+	stored, decoded := s.within(s.table.Offset).Len(), s.within(s.table.DecodedOffset).Len()
+	isCompressed, size := stored < decoded-decoded/16, stored+spanOverhead
 	at, _ := c.triedAt.Peek(key)
-	if time.Since(at) < triedAgainAfter || s.within(s.table.DecodedOffset).Len() > recipe.MaxPartLen || !c.take(size) {
+	if isCompressed || decoded > recipe.MaxPartLen || time.Since(at) < triedAgainAfter || !c.take(size) {
 		return nil, false
 	}
 	coded := &codedSpan{done: make(chan struct{}), users: 1, size: size}
@@ -152,13 +153,13 @@ func (c *spanCoder) finish(key spanKey, coded *codedSpan, err error) {
 	}
 }
 
-// code returns nil unless the span loses a sixteenth.
+// code returns nil unless the span loses a quarter, as uncompressed bf16 and text do. A smaller gain would slow a fast link down.
 func (c *spanCoder) code(ctx context.Context, s span) ([]byte, error) {
 	room, release := pool.Bytes(int64(s.within(s.table.Offset).Len()))
 	defer release()
 	out, stored := room[:0], 0
 	defer func() { codedBytes.Add(float64(stored)) }()
-	gains := func() bool { return len(out) <= stored-stored/16 }
+	gains := func() bool { return len(out) <= stored-stored/4 }
 	for _, run := range s.chunks {
 		if err := c.read(ctx, s.ref, run.From, run.To, func(frames []byte) (err error) {
 			bulksend.InTurn(func() { out, err = xet.Shorten(out, frames) })
