@@ -20,6 +20,9 @@ type holding struct {
 
 const heldSize = 24 * mib
 
+// wholeBase is just under what a base is stored as, which is 0.67 of its size in byte planes.
+const wholeBase = 0.63 * heldSize
+
 // where returns the running stagers for which a metric is over some value.
 func (r holding) where(name string, over float64) (names []string) {
 	for _, n := range r.c.Nodes("stager") {
@@ -33,7 +36,7 @@ func (r holding) where(name string, over float64) (names []string) {
 func (r holding) awaitHolders(n int) (names []string) {
 	r.t.Helper()
 	r.until("the holders are filled", func() bool {
-		names = r.where("granary_kept_bytes", 0.8*heldSize)
+		names = r.where("granary_kept_bytes", wholeBase)
 		return len(names) >= n
 	})
 	return names
@@ -66,7 +69,7 @@ func TestStepsNeedNoHostWhileTheirBasesHoldersFreezeDieAndJoin(t *testing.T) {
 		r.trainer.push(anyAmount, repo, contentsOf(t, r.cp).inFolder(t))
 		await(t, c, cluster.Drained)
 		time.Sleep(time.Second) // the staged copies are deleted after the catalog has let them go
-		if first = r.where("granary_kept_bytes", 0.8*heldSize); len(first) != 2 {
+		if first = r.where("granary_kept_bytes", wholeBase); len(first) != 2 {
 			return missed(t, late() > 0, "the first version is kept by %v", first)
 		}
 		return ""
@@ -96,7 +99,7 @@ func TestStepsNeedNoHostWhileTheirBasesHoldersFreezeDieAndJoin(t *testing.T) {
 	await(t, c, cluster.Whole)
 	r.step("with two stagers added")
 	r.until("they are filled", func() bool {
-		filled := r.where("granary_kept_bytes", 0.8*heldSize)
+		filled := r.where("granary_kept_bytes", wholeBase)
 		return slices.Contains(filled, first[0]) && slices.Contains(filled, first[1])
 	})
 
