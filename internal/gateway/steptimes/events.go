@@ -43,7 +43,7 @@ type event struct {
 	Kind           kind
 	Repo           catalog.RepoID
 	At             int64
-	// Since is when a rank began, or zero if it did not say. For a commit it is when the request came.
+	// Since is when a rank began, or zero if it did not say. For a commit or a report it is when the request came.
 	Since int64
 	// Key is the same in a commit and in its push's began or arrived. In a report it names the follower.
 	Key uint64
@@ -176,7 +176,8 @@ func (l *Log) Reported(repo catalog.RepoID, user catalog.UserID, isOutsider bool
 	if l == nil || !r.Follows || r.Prepares {
 		return
 	}
-	e := event{Kind: finished, Repo: repo, At: now() - r.FinishedFor, Key: keyOf(user, r.Server, r.Seat), Try: r.Try,
+	came := now()
+	e := event{Kind: finished, Repo: repo, At: came - r.FinishedFor, Since: came, Key: keyOf(user, r.Server, r.Seat), Try: r.Try,
 		Revision: revisionKey(r.Revision), Name: r.Name, IsOutsiders: isOutsider}
 	_, _ = hex.Decode(e.Commit[:], []byte(r.Commit))
 	l.mu.Lock()
@@ -186,7 +187,7 @@ func (l *Log) Reported(repo catalog.RepoID, user catalog.UserID, isOutsider bool
 		l.note(e)
 	}
 	if r.Stopped && last != (lastReport{stopped, r.Try}) {
-		e.Kind, e.At = stopped, now()
+		e.Kind, e.At = stopped, came
 		l.note(e)
 	}
 }

@@ -286,7 +286,7 @@ func (h history) followers(revision uint64, ages map[gitobj.Oid]int) (own, outsi
 			if !isListed || e.Kind == stopped {
 				age = math.MaxInt
 			}
-			byKey[e.Key] = append(byKey[e.Key], sighting{e, age})
+			byKey[e.Key] = appendOnce(byKey[e.Key], sighting{e, age})
 		}
 	}
 	for _, key := range slices.Sorted(maps.Keys(byKey)) {
@@ -297,6 +297,17 @@ func (h history) followers(revision uint64, ages map[gitobj.Oid]int) (own, outsi
 		}
 	}
 	return own, outsiders
+}
+
+// appendOnce keeps the first of a report's copies. A gateway notes a repeat if it has yet to hear of the first, with a slightly different time.
+func appendOnce(reports []sighting, r sighting) []sighting {
+	n := len(reports) - 1
+	if n < 0 || reports[n].Kind != r.Kind || reports[n].Try != r.Try || reports[n].Commit != r.Commit {
+		return append(reports, r)
+	} else if r.Since < reports[n].Since {
+		reports[n] = r
+	}
+	return reports
 }
 
 // timePush takes the events that came before the commit.

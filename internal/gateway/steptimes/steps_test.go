@@ -214,3 +214,12 @@ func TestAReaderTakesAboutAsMuchMemoryAsTheLog(t *testing.T) {
 		t.Errorf("it took %d bytes for each event", each)
 	}
 }
+
+// A follower repeats its report to a gateway that has just restarted, and has yet to copy the first. The repeat travels faster.
+func TestARepeatedReportChangesNoFigure(t *testing.T) {
+	first, repeat := had(1, 2, 4000), had(1, 2, 3900)
+	first.Try, first.Since, repeat.Try, repeat.Since = 1, 4000, 1, 9000
+	if got := stepsOf(had(1, 1, 500), commitAt(2, 3000), first, repeat)[0].figures(); got != "commit[- 0.00 1.00 1.00 1.00] 1/1 - server-1" {
+		t.Error(got)
+	}
+}
