@@ -175,7 +175,7 @@ func New(cfg Config) (g *Gateway, err error) {
 	pages := web.New(web.Config{Auth: auth, Files: uploads, Reader: g.reader, Operators: operators, SearchMemory: int(heap / 32),
 		Tensors: tensordiff.Comparer{Files: g.reader, Index: bundles.Index}, Steps: g.steps})
 	mux.Handle("/", hub.New(hub.Config{Auth: auth, Files: uploads, Reader: g.reader, Hasher: g.hasher, Xet: xet, LFS: large, Steps: g.steps, Fallback: pages}))
-	g.Handler = api.Accept(memory.NewBudget(requestMemory(heap)), observe(g.onceJoined(mux)))
+	g.Handler = api.Accept(memory.NewBudget(requestMemory(heap)), observe(download.RefuseAliases(g.onceJoined(mux))))
 	if cfg.Mirror.Upstream != "" {
 		g.mirror, err = mirror.New(cfg.Mirror, auth, g.Handler)
 		g.Handler = g.mirror
