@@ -10,7 +10,7 @@ import (
 	"slices"
 )
 
-// mostOpened is how many files of a folder are opened to tell adapters from models. Any others go by their names.
+// mostOpened is how many files of a folder are opened to tell adapters and states from models. Any others go by their names.
 const mostOpened = 32
 
 // leftOver returns a clause that names such weights, or "".
@@ -20,7 +20,7 @@ func leftOver(sets []weightSet, files map[string]Age, r Revision) (string, error
 		folders[path.Dir(s.names[0])] = append(folders[path.Dir(s.names[0])], s)
 	}
 	for _, dir := range slices.Sorted(maps.Keys(folders)) {
-		f := &weightsFolder{Revision: r, files: files, adapters: map[string]bool{}, rivals: map[string][]weightSet{}}
+		f := &weightsFolder{Revision: r, files: files, additions: map[string]bool{}, rivals: map[string][]weightSet{}}
 		for _, s := range slices.SortedStableFunc(slices.Values(folders[dir]), func(a, b weightSet) int { return cmp.Compare(b.Written, a.Written) }) {
 			f.add(s)
 		}
@@ -42,10 +42,10 @@ type weightsFolder struct {
 	files map[string]Age // of all folders
 	// rivals has the sets that may take the place of older ones, the newest first. An export does not. An archive of torch is listed
 	// under its format, and under UsualFormat, and counts only against those. The others are under "".
-	rivals   map[string][]weightSet
-	largest  int64
-	hasModel bool            // by the files' names
-	adapters map[string]bool // whether each file that was opened is one
+	rivals    map[string][]weightSet
+	largest   int64
+	hasModel  bool            // by the files' names
+	additions map[string]bool // whether each file that was opened is one
 }
 
 // add takes the sets in turn, the newest first.
@@ -87,8 +87,8 @@ func (f *weightsFolder) isModel(s weightSet, format string) (bool, error) {
 			return false, err
 		}
 	}
-	isAdapter, err := f.isAdapter(s)
-	return !isAdapter, err
+	isAddition, err := f.isAddition(s)
+	return !isAddition, err
 }
 
 // isLeftBy reports whether old is a model that the push of a newer one has left behind.
@@ -114,9 +114,9 @@ func (f *weightsFolder) isLeftBy(old, newer weightSet) (bool, error) {
 	if isNamed, err := f.Named(since, old.names[0]); err != nil || isNamed {
 		return false, err
 	}
-	isAdapter, err := f.isAdapter(old)
-	if err != nil || isAdapter || !old.isSafetensors() || !endings[Format(newer.names[0])].isTorch {
-		return !isAdapter, err
+	isAddition, err := f.isAddition(old)
+	if err != nil || isAddition || !old.isSafetensors() || !endings[Format(newer.names[0])].isTorch {
+		return !isAddition, err
 	}
 	same, err := old.isConvertedTo(newer, f.files, f.Revision)
 	return !same, err
@@ -125,21 +125,27 @@ func (f *weightsFolder) isLeftBy(old, newer weightSet) (bool, error) {
 // isAbout reports whether two sizes differ by a tenth at most.
 func isAbout(a, b int64) bool { return max(a, b)-min(a, b) <= max(a, b)/10 }
 
-// isAdapter reports whether weights are an addition to a model. A file's name is not enough, since a model is often called after
-// the adapter that was merged into it. Most of its tensors must be named so too, or it must be much smaller than the weights beside it.
-// Only under PEFT's own name does a loader always take it for one.
-func (f *weightsFolder) isAdapter(s weightSet) (bool, error) {
+// isAddition reports whether weights are an adapter or a trainer's state, and so no model. A file's name is not enough, since a model
+// is often called after the adapter that was merged into it. Most of its tensors must be named so too, or it must be much smaller than
+// the weights beside it. Only under PEFT's own name does a loader always take it for one.
+func (f *weightsFolder) isAddition(s weightSet) (bool, error) {
 	name := s.names[0]
 	if IsAdapter(name) && (s.Size < f.largest/10 || path.Base(Family(name)) == "adapter_model"+weightsSuffix) {
 		return true, nil
-	} else if is, wasOpened := f.adapters[name]; wasOpened {
+	} else if is, wasOpened := f.additions[name]; wasOpened {
 		return is, nil
-	} else if len(f.adapters) == mostOpened {
+	} else if len(f.additions) == mostOpened {
 		return IsAdapter(name), nil
+	}
+	if endings[Format(name)].isTorch {
+		if isState, err := f.IsTrainingState(name); err != nil || isState {
+			f.additions[name] = isState
+			return isState, err
+		}
 	}
 	tensors, err := f.Tensors(name)
 	all := len(tensors)
 	// Where no tensors show, only a model beside it shows what size a model has.
-	f.adapters[name] = 2*len(slices.DeleteFunc(tensors, adapterName.MatchString)) < all || all == 0 && IsAdapter(name) && !f.hasModel
-	return f.adapters[name], err
+	f.additions[name] = 2*len(slices.DeleteFunc(tensors, adapterName.MatchString)) < all || all == 0 && IsAdapter(name) && !f.hasModel
+	return f.additions[name], err
 }

@@ -63,6 +63,8 @@ type Revision interface {
 	Replaced(name string) (Age, error)
 	// IsProgram is the function of that name, for a file.
 	IsProgram(name string) (bool, error)
+	// IsTrainingState is the function of that name, for a file.
+	IsTrainingState(name string) (bool, error)
 	// Tensors lists the names of a file's tensors, or none if its format does not show them.
 	Tensors(name string) ([]string, error)
 }

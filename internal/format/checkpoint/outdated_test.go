@@ -19,6 +19,8 @@ func (r byNames) Replaced(string) (Age, error)         { return r.replaced, nil 
 
 func (byNames) IsProgram(name string) (bool, error) { return strings.Contains(name, "traced"), nil }
 
+func (byNames) IsTrainingState(name string) (bool, error) { return strings.Contains(name, "adam"), nil }
+
 func (byNames) Tensors(name string) ([]string, error) {
 	if strings.Contains(name, "peft") {
 		return []string{"embed.weight", "q.lora_A.weight", "q.lora_B.weight"}, nil
@@ -94,6 +96,9 @@ func TestOutdatedNamesOnlyOldWeightsThatALoaderWouldUse(t *testing.T) {
 		"an archive over a .bin":                {map[string]Age{bin: old, "last.ckpt": fresh}, bin},
 		"an export hides no such archive":       {map[string]Age{single: old, "last.ckpt": fresh, "traced.pt": {3, false, 0, 0}}, single},
 		"an archive of the same model":          {map[string]Age{converted + single: old, converted + "model.pt": fresh}, ""},
+		"a state by its bytes":                  {map[string]Age{single: old, "last.pt": old, "adam.pt": fresh}, ""},
+		"an earlier one":                        {map[string]Age{"adam.pt": old, single: fresh}, ""},
+		"a state hides no such archive":         {map[string]Age{single: old, "last.ckpt": fresh, "adam.pt": {3, false, 0, 0}}, single},
 		"a small archive":                       {map[string]Age{single: sized(old, 900), "value_head.pt": sized(fresh, 20)}, ""},
 		"a state and an adapter as archives":    {map[string]Age{"model.pt": sized(old, 900), "optimizer.pt": fresh, "lora.pt": sized(fresh, 20)}, ""},
 		"an export":                             {map[string]Age{single: old, "model.onnx": fresh}, ""},

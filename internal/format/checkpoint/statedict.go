@@ -43,7 +43,12 @@ var elementTypes = map[global]elementType{
 type (
 	global     string // the name of a class or function, without its module
 	tuple      []any
-	dictionary struct{ tensors map[string]Pickled }
+	dictionary struct {
+		tensors map[string]Pickled
+		// inState is how many tensors it has at any depth under the key "state", and count how many under the others.
+		count, inState int
+		hasGroups      bool // an optimizer's state_dict has the key "param_groups"
+	}
 )
 
 // unpickler is the state of a pickle's stack machine. The first flaw sets invalid, after which its values mean nothing.
@@ -51,19 +56,36 @@ type unpickler struct {
 	stack   []any
 	marks   []int
 	memo    map[uint64]any
-	state   *dictionary // the one that has tensors
+	state   *dictionary // the first that has tensors
 	invalid bool
+
+	isNested           bool // another has some too
+	all, ofAnOptimizer int  // tensors
 }
 
 // ReadStateDict returns the tensors of a pickle by their names. It may refuse one that has more than most.
 func ReadStateDict(file io.Reader, most int) (map[string]Pickled, error) {
-	pickle, u := &pickleReader{Reader: bufio.NewReaderSize(file, 64<<10)}, unpickler{memo: map[uint64]any{}}
+	u, err := unpickle(file, most)
+	if err != nil {
+		return nil, err
+	} else if u.state == nil || u.isNested {
+		return nil, errNoStateDict
+	}
+	return u.state.tensors, nil
+}
+
+// IsTrainingState reports whether a pickle has no tensors but those of optimizers. It may be false for one that has more than most.
+func IsTrainingState(file io.Reader, most int) bool {
+	u, err := unpickle(file, most)
+	return err == nil && u.all == u.ofAnOptimizer
+}
+
+func unpickle(file io.Reader, most int) (*unpickler, error) {
+	pickle, u := &pickleReader{Reader: bufio.NewReaderSize(file, 64<<10)}, &unpickler{memo: map[uint64]any{}}
 	for left := (most + 1) * instructionsPerTensor; left > 0 && !u.invalid; left-- {
 		code, argument, err := pickle.next()
-		if err != nil {
-			return nil, err
-		} else if code == '.' && u.state != nil {
-			return u.state.tensors, nil
+		if err != nil || code == '.' {
+			return u, err
 		}
 		u.take(code, argument)
 	}
@@ -179,14 +201,30 @@ func (u *unpickler) setItems(items tuple) {
 		return
 	}
 	for item := range slices.Chunk(items, 2) {
-		if tensor, isTensor := item[1].(*Pickled); isTensor {
+		switch value := item[1].(type) {
+		case *Pickled:
 			if u.state == nil {
 				u.state, into.tensors = into, map[string]Pickled{}
 			}
-			if u.require(u.state == into) {
-				into.tensors[field[string](u, item, 0)] = *tensor
+			if name := field[string](u, item, 0); u.state == into {
+				into.tensors[name] = *value
 			}
+			u.isNested = u.isNested || u.state != into
+			into.count++
+		case *dictionary:
+			if key, _ := item[0].(string); key == "state" {
+				into.inState = value.count
+			} else {
+				into.count += value.count
+			}
+			value.count = 0 // It counts once, however many refer to it.
+		default:
+			key, _ := item[0].(string)
+			into.hasGroups = into.hasGroups || key == "param_groups"
 		}
+	}
+	if into.hasGroups {
+		u.ofAnOptimizer, into.inState = u.ofAnOptimizer+into.inState, 0
 	}
 }
 
@@ -222,5 +260,6 @@ func (u *unpickler) tensor(arguments tuple, kind global) *Pickled {
 		count *= lengths[i]
 	}
 	u.require(contiguous || count == 0)
+	u.all++
 	return &Pickled{element.dtype, fmt.Sprint(lengths), field[string](u, field[tuple](u, arguments, 0), 2), offset * element.size, count * element.size}
 }

@@ -50,9 +50,42 @@ func TestAPickleWithMoreThanPlainTensorsIsNotRead(t *testing.T) {
 	}
 }
 
+// torch.save wrote this for the SGD of a Linear(1, 1).
+const optimizerState = "\x80\x02}q\x00(X\x05\x00\x00\x00stateq\x01}q\x02(K\x00}q\x03X\x0f\x00\x00\x00momentum_bufferq\x04ctorch._utils\n_rebuild_tensor_v2\n" +
+	"q\x05((X\x07\x00\x00\x00storageq\x06ctorch\nFloatStorage\nq\x07X\x01\x00\x00\x000q\x08X\x03\x00\x00\x00cpuq\tK\x01tq\nQK\x00K\x01K\x01\x86" +
+	"q\x0bK\x01K\x01\x86q\x0c\x89ccollections\nOrderedDict\nq\r)Rq\x0etq\x0fRq\x10sK\x01}q\x11h\x04h\x05((h\x06h\x07X\x01\x00\x00\x001q\x12h\tK\x01" +
+	"tq\x13QK\x00K\x01\x85q\x14K\x01\x85q\x15\x89h\r)Rq\x16tq\x17Rq\x18suX\x0c\x00\x00\x00param_groupsq\x19]q\x1a}q\x1b(X\x02\x00\x00\x00lrq\x1c" +
+	"G?\xb9\x99\x99\x99\x99\x99\x9aX\x06\x00\x00\x00paramsq%]q&(K\x00K\x01euau."
+
+func TestOnlyAPickleWithoutAModelIsATrainingState(t *testing.T) {
+	// item is a key of one letter, and the value that a pickle has.
+	item := func(key, pickle string) string { return "X\x01\x00\x00\x00" + key + pickle[2:len(pickle)-1] + "s" }
+	for name, c := range map[string]struct {
+		pickle string
+		want   bool
+	}{
+		"an optimizer":              {optimizerState, true},
+		"two of them":               {"\x80\x02}" + item("a", optimizerState) + item("b", optimizerState) + ".", true},
+		"no tensors":                {"\x80\x02}.", true},
+		"a model":                   {stateDict2, false},
+		"a model and its optimizer": {"\x80\x02}" + item("o", optimizerState) + item("m", stateDict2) + ".", false},
+		"a model in an optimizer":   {strings.TrimSuffix(optimizerState, ".") + item("m", stateDict2) + ".", false},
+		"another kind of state":     {strings.Replace(optimizerState, "param_groups", "other_groups", 1), false},
+		"cut short":                 {strings.TrimSuffix(optimizerState, "."), false},
+	} {
+		if got := IsTrainingState(strings.NewReader(c.pickle), 100); got != c.want {
+			t.Errorf("%s: %v", name, got)
+		}
+	}
+	if got, err := ReadStateDict(strings.NewReader(optimizerState), 100); err == nil {
+		t.Errorf("an optimizer's state was read as a model's: %v", got)
+	}
+}
+
 func FuzzAPickledTensorHasAPlace(f *testing.F) {
 	f.Add(stateDict2)
 	f.Add(stateDict4)
+	f.Add(optimizerState)
 	f.Fuzz(func(t *testing.T, pickle string) {
 		tensors, _ := ReadStateDict(strings.NewReader(pickle), 100)
 		for name, p := range tensors {

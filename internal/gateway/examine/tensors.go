@@ -106,6 +106,18 @@ func IsProgram(ctx context.Context, file Weights) (bool, error) {
 	return checkpoint.IsProgram(&listed{ranges: ranges{ctx: ctx, send: file.Send}, size: file.Size}, file.Size)
 }
 
+// IsTrainingState is checkpoint.IsTrainingState for a stored archive of torch. It is false for any other file.
+func IsTrainingState(ctx context.Context, f Weights) (bool, error) {
+	if err := memory.Use(ctx, listingMemory); err != nil {
+		return false, err
+	}
+	defer memory.Done(ctx, listingMemory)
+	file := &listed{ranges: ranges{ctx: ctx, send: f.Send}, size: f.Size, left: mostListed, isListing: true}
+	_, pickle, invalid := openArchive(file)
+	isState := invalid == nil && checkpoint.IsTrainingState(pickle, mostTensors)
+	return isState, file.failure
+}
+
 // aliasesIn returns all the names of each tensor that has several in its archive, by each of them.
 func aliasesIn(archives map[string]tensor) map[string][]string {
 	type place struct {
@@ -252,13 +264,13 @@ func inSafetensors(file *listed) (all []tensor, _ error) {
 	return all, err
 }
 
-// inArchive leaves out empty tensors, as inSafetensors does.
-func inArchive(file *listed) (all []tensor, _ error) {
+// openArchive returns the records of an archive of torch, by their paths in its one folder, and its pickle.
+func openArchive(file *listed) (records map[string]*zip.File, pickle io.Reader, _ error) {
 	archive, err := zip.NewReader(file, file.size)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	records := map[string]*zip.File{} // by their paths in the archive's one folder
+	records = map[string]*zip.File{}
 	for _, record := range archive.File {
 		_, name, _ := strings.Cut(record.Name, "/")
 		if record.Method == zip.Store && record.UncompressedSize64 <= uint64(file.size) {
@@ -266,9 +278,15 @@ func inArchive(file *listed) (all []tensor, _ error) {
 		}
 	}
 	if records["data.pkl"] == nil {
-		return nil, zip.ErrFormat
+		return nil, nil, zip.ErrFormat
 	}
-	pickle, err := records["data.pkl"].OpenRaw()
+	pickle, err = records["data.pkl"].OpenRaw()
+	return records, pickle, err
+}
+
+// inArchive leaves out empty tensors, as inSafetensors does.
+func inArchive(file *listed) (all []tensor, _ error) {
+	records, pickle, err := openArchive(file)
 	if err != nil {
 		return nil, err
 	}

@@ -111,6 +111,14 @@ func (c *candidate) IsProgram(name string) (bool, error) {
 	return examine.IsProgram(c.reader.Request.Context(), file[0])
 }
 
+func (c *candidate) IsTrainingState(name string) (bool, error) {
+	file, err := c.open(name)
+	if err != nil {
+		return false, err
+	}
+	return examine.IsTrainingState(c.reader.Request.Context(), file[0])
+}
+
 func (c *candidate) open(paths ...string) (all []examine.Weights, _ error) {
 	for _, path := range paths {
 		e, err := c.reader.Stat(c.at, path)
