@@ -206,7 +206,8 @@ func (u *unpickler) setItems(items tuple) {
 			if u.state == nil {
 				u.state, into.tensors = into, map[string]Pickled{}
 			}
-			if name := field[string](u, item, 0); u.state == into {
+			name := field[string](u, item, 0)
+			if u.state == into {
 				into.tensors[name] = *value
 			}
 			u.isNested = u.isNested || u.state != into
