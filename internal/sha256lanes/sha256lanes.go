@@ -13,6 +13,7 @@ import (
 	"hash"
 	"sync"
 
+	"granary/internal/filemap"
 	"granary/internal/must"
 )
 
@@ -64,14 +65,21 @@ func (h *Hash) cut(block []byte) (completed, whole []byte) {
 	h.length += uint64(len(block))
 	if len(h.partial) > 0 {
 		n := min(len(block), sha256.BlockSize-len(h.partial))
-		h.partial, block = append(h.partial, block[:n]...), block[n:]
+		h.partial, block = appendDespiteFaults(h.partial, block[:n]), block[n:]
 		if len(h.partial) == sha256.BlockSize {
 			completed, h.partial = h.partial, nil
 		}
 	}
 	n := len(block) &^ (sha256.BlockSize - 1)
-	h.partial = append(h.partial, block[n:]...)
+	h.partial = appendDespiteFaults(h.partial, block[n:])
 	return completed, block[:n]
+}
+
+// appendDespiteFaults appends zeros for bytes that cannot be read, so that the stream keeps its length.
+func appendDespiteFaults(dst, data []byte) []byte {
+	dst = append(dst, make([]byte, len(data))...)
+	filemap.Touch(func() { copy(dst[len(dst)-len(data):], data) })
+	return dst
 }
 
 func (h *Hash) add(block []byte, w *Waypoints) {

@@ -88,6 +88,20 @@ func TestAnUnreadableLaneSpoilsNoOther(t *testing.T) {
 	}
 }
 
+func TestUnreadableBlocksOfAnyLengthKeepTheirWaypoints(t *testing.T) {
+	unreadable, h := must.Get(unix.Mmap(-1, 0, 2*Stride, unix.PROT_NONE, unix.MAP_PRIVATE|unix.MAP_ANON)), New()
+	at := int64(0)
+	for _, n := range []int64{1, Stride + 5, 10, 2 * Stride} {
+		w := h.AddWithWaypoints(unreadable[:n])
+		w.Wait()
+		if len(w.all) != CountWaypoints(at, at+n) {
+			t.Errorf("%d bytes at %d have %d waypoints", n, at, len(w.all))
+		}
+		at += n
+	}
+	h.Sum()
+}
+
 func TestOnlyASavedStreamCanBeResumed(t *testing.T) {
 	for _, saved := range [][]byte{nil, New().Save()[:lengthAt], save(sha256.New224())} {
 		if _, err := Resume(saved); err == nil {
