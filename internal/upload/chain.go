@@ -72,10 +72,10 @@ func (r *race) hasChain() bool {
 	return false
 }
 
-// goRound has the gateway send the rest to a copy that has failed or lags, and to the one that reads it. If its source has
-// finished, the fault may be in the route between them, so its stager stays out of chains for a while.
+// goRound has the gateway send the rest to a copy that has failed or lags, and to the one that reads it. If it has got nothing
+// from a source that has finished, the route between them may be cut, so its stager stays out of chains for a while.
 func (r *race) goRound(laggard *stagerCopy) {
-	if laggard.source != nil && laggard.source.isSynced {
+	if laggard.source != nil && laggard.source.isSynced && laggard.received.Load() == 0 {
 		r.stagers.unchain(laggard.to.ID)
 	}
 	for c := range r.quorum.Running() {
