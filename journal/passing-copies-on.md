@@ -44,7 +44,8 @@ This is one run of each, by `bench lab` with 35 GB, 2 gateways and 6 stagers. A 
 **The stagers' links now bind the push.** The three that we looked at sent 0.40 to 0.45 GB/s: two copies, three of shards, and half a copy for SHA-256 checks that ran on a stager without the bundle, as they did before.
 Where gateways have links to spare and stagers do not, chains must therefore slow placing. The time until all is placed was not measured.
 
-`bench scale` then ran `7949fccd` once on 26 machines, with 2 gateways and 5 stagers. The push took 78.6 s, or 1.49 times its limit, and the pull 43.2 s, or 1.64 times. The hub's CPU was 3.4 times its floor.
+`bench scale` then ran `7949fccd` once on 26 machines, with 2 gateways and 5 stagers. The push took 78.6 s, and the pull 43.2. The code from before took 99.2 and 62.5 s there straight afterwards, and its gateways sent 3.42 copies.
+The new figures are 1.49 and 1.64 times their limits, but the link's probe differed by half between the two runs. The hub's CPU was 3.4 times its floor: 24.2 s/GB, against 22.4 before.
 **Gateways still sent 2.17 copies,** so the excuse did not help where stagers' links are full. Spares and broken chains explain about 0.45 of the excess.
 We put the rest down to a rule that kept a stager out of chains for 5 s once it had lagged behind its source. Now only one that has got nothing is kept out.
 
