@@ -48,6 +48,8 @@ Where gateways have links to spare and stagers do not, chains must therefore slo
 The new figures are 1.49 and 1.64 times their limits, but the link's probe differed by half between the two runs. The hub's CPU was 3.4 times its floor: 24.2 s/GB, against 22.4 before.
 **Gateways still sent 2.17 copies,** so the excuse did not help where stagers' links are full. Spares and broken chains explain about 0.45 of the excess.
 We put the rest down to a rule that kept a stager out of chains for 5 s once it had lagged behind its source. Now only one that has got nothing is kept out.
+With that, at `e8e37d4d`, gateways sent 1.34 copies and stagers 5.92. The push took 78.2 s, the pull 44.5, and the hub 19.7 CPU s/GB.
+That run's probe gave limits of 38 and 19 s, where the others gave 53 and 26, and 113 and 56. So trust the seconds, and not the ratios.
 
 `hf upload` ran once with each build on four overloaded cores. With stagers capped at 40 MiB/s, 400 MB took 11.7 s before and 9.3 after. 400 small files took 9.5 and 9.8 s.
 
