@@ -44,9 +44,12 @@ This is one run of each, by `bench lab` with 35 GB, 2 gateways and 6 stagers. A 
 **The stagers' links now bind the push.** The three that we looked at sent 0.40 to 0.45 GB/s: two copies, three of shards, and half a copy for SHA-256 checks that ran on a stager without the bundle, as they did before.
 Where gateways have links to spare and stagers do not, chains must therefore slow placing. The time until all is placed was not measured.
 
-`bench scale` then ran `7949fccd` once on 26 machines, with 2 gateways and 5 stagers. The push took 78.6 s, or 1.49 times its limit, and the pull 43.2 s, or 1.64 times. The hub's CPU was 3.4 times its floor.
+`bench scale` then ran `7949fccd` once on 26 machines, with 2 gateways and 5 stagers. The push took 78.6 s, and the pull 43.2. The code from before took 99.2 and 62.5 s there straight afterwards, and its gateways sent 3.42 copies.
+The new figures are 1.49 and 1.64 times their limits, but the link's probe differed by half between the two runs. The hub's CPU was 3.4 times its floor: 24.2 s/GB, against 22.4 before.
 **Gateways still sent 2.17 copies,** so the excuse did not help where stagers' links are full. Spares and broken chains explain about 0.45 of the excess.
 We put the rest down to a rule that kept a stager out of chains for 5 s once it had lagged behind its source. Now only one that has got nothing is kept out.
+With that, at `e8e37d4d`, gateways sent 1.34 copies and stagers 5.92. The push took 78.2 s, the pull 44.5, and the hub 19.7 CPU s/GB.
+That run's probe gave limits of 38 and 19 s, where the others gave 53 and 26, and 113 and 56. So trust the seconds, and not the ratios.
 
 `hf upload` ran once with each build on four overloaded cores. With stagers capped at 40 MiB/s, 400 MB took 11.7 s before and 9.3 after. 400 small files took 9.5 and 9.8 s.
 
