@@ -319,3 +319,5 @@ A high floor flatters the ratios, so compare runs by `stager_cpu_s_per_gb` and b
 
 No goal, check or page of the manual used `bench push`, `ranges`, `place`, `sync`, `bucket`, `minio` or `patches`. Older entries quote them, and `2b018913` is the last release that has them.
 `sites` and `throng` stay because goals rest on them, and `record` and `audit` because they check power cuts.
+
+**The question for the next run at full size.** With restarts awaited, chains ended between steps, fewer calls to the leader and byte planes, is the slowest of eighteen steps within twice the limit? What do five missed steps cost, and the first version?
