@@ -39,6 +39,15 @@ Of the 1.0 s by which 270 MB trail the delta, 0.84 s pass before the commit.
 A follower spends 0.41 to 0.47 CPU s on a step of 270 MB. SHA-256 takes 0.12 of that, the copy before each block with its first read from memory 0.07, the comparison 0.04, decoding 0.06, and gathering the values 0.04.
 Its peak is 2.2 copies at 32 MB, 1.22 at 270 MB and 1.15 at 700 MB, which is about 1.11 copies and 30 MB. The goal is 1.1. The update alone is 0.06, and the log and the sets of changes 0.05. For two steps after a first pull it has up to 110 MB more, of which 70 are the parts that any pull keeps for peers.
 
+## Before the commit
+
+With `early`, a follower only fetched, so all of its pass over the model came after the commit. Patching its one copy at once would keep the live version from every process until an abandoned attempt was undone.
+So it rehearses: each block is decoded and hashed in a buffer, and only the differing bytes are kept, in the lists that later become the log. The commit costs a scatter and the joining of the hashes, and an abandoned attempt is just dropped.
+An attempt that changes more than a 32nd of the bytes is only held from there on, as before.
+
+`bench loop --ways early --hosts 30 --stagers 3 --gateways 1 --servers 2 --steps 7`, with 270 MB on four cores of a busy machine, once each. From the commit to the last model took 0.68 s (0.59-0.74) before, and 0.33 s (0.28-0.41) after.
+The peak of memory stayed at 1.24 copies. A server with many cores has less to gain at this size.
+
 ## What failed, and wrong guesses
 
 - **The heap grew to 235 MB beside 270.** Two steps' logs stayed reachable through the pull's files, and the first pull had raised the collector's goal. Giving the heap back after every step left 13 to 19 MB,
@@ -49,6 +58,5 @@ Its peak is 2.2 copies at 32 MB, 1.22 at 270 MB and 1.15 at 700 MB, which is abo
 
 ## Not done
 
-- The follower may fetch early, but does not patch before the commit. Its log could undo an abandoned attempt, but until then no process could be given the live version.
 - A peer that is still fetching the version before finds its parts overwritten, and takes them from the hub.
 - vLLM was not run. `changes()` follows the reference of its `CheckpointWeightPatch`.

@@ -21,9 +21,10 @@ A follower has one of three places for early pieces:
 |---|---|---|
 | On tmpfs | Patches and hashes its spare | Joins the hashes |
 | On a disk | Writes and hashes a nameless file, so each version is still written once | Joins the hashes, and syncs |
-| With one copy in memory, or no room for a spare | Only fetches | Applies and hashes |
+| With one copy in memory | [Decodes and hashes in a buffer](following-in-memory.md#before-the-commit) | Writes the changed bytes, and joins the hashes |
+| With no room for a spare | Only fetches | Applies and hashes |
 
-The last kind may patch its only copy, so a wrong piece would cost it plain bytes. It therefore takes only what the commit's preview confirms by bundle hash.
+The last two may patch their only copy, so a wrong piece would cost them plain bytes. They therefore take only what the commit's preview confirms by bundle hash.
 
 ## Measured
 

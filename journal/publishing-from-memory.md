@@ -35,6 +35,7 @@ The time to the commit is that of any push. The client's CPU goes to SHA-256 (27
 | Sharded tensors | `full_tensor`: with four ranks over gloo at 264 MB, a pause of 1.08 s, and 2.17 s to the commit | One all-to-all for each round of files: 0.21 and 0.72 s. Other placements still use `full_tensor` |
 | A rank fails after `publish` has returned | The others would wait for the hub's timeout. A collective from another thread would need a group of its own | A key in the group's store, which waiting ranks look at twice a second |
 | Ranks whose tensors differ, or whose generator raises late | With one meeting before a step's first collective, gloo aborted on unequal sizes, and a later collective waited for the rank that had left | A meeting in the store before each collective, with a digest of what it moves. A rank that fails or finishes calls off the next |
+| The store's keys | A step that failed kept three for each collective, for as long as the job ran | The next commit deletes those too |
 | Finding the base of a tensor | The matcher of folders compares bytes, which a restarted trainer does not have until it knows what to download | By name, with the function that the hub uses on headers |
 | A restarted trainer | Sending in full moves as many bytes, and every follower then takes them too | Download the namesakes of its own tensors, by ranges. A run from scratch on an old branch wastes that once |
 | Ties in a generator | A reused buffer looks the same as a tie, and dropping it would lose a tensor | Only a collection's tensors are taken to be tied |
@@ -60,6 +61,6 @@ These are medians of one run each, in seconds from the call of `publish`. They s
 | With `early=True` | 0.75 | 1.66 | 1.87 | 2.59 | 0.73; 0.06 |
 | A trainer with one core also announces its files at the end | 0.93 | 1.92 | 2.10 | 2.97 | **0.07**; 0.07 |
 
-The rows differ mostly by the hub's noise. Trainer, hub and server each pass over the whole model, and a follower in memory begins only after the commit. `early=True` spares it just the fetch, about 0.1 s of 0.85.
+The rows differ mostly by the hub's noise. Trainer, hub and server each pass over the whole model, and a follower in memory then began only after the commit. It [now begins before](following-in-memory.md#before-the-commit).
 Of a follower's CPU, a third goes to copying each block, comparing it and gathering the changes, a fifth to SHA-256, and a tenth to decoding.
 It holds 1.24 copies at this size, against a goal of 1.1, and up to 2.0 in the two steps after its first pull.

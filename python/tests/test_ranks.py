@@ -128,6 +128,23 @@ def ranks_at_odds_get_an_error_and_not_into_a_collective(repo):
         check(repo, publisher.publish({"a": sharded(8)}), {"a": torch.ones(8, 4)})
 
 
+def steps_leave_no_keys_in_the_store(repo):
+    mesh, store = init_device_mesh("cpu", (4,)), dist.group.WORLD.get_group_store()
+    tensors = {"a": spread(torch.ones(8, 4), mesh, Shard(1)), "b": spread(torch.ones(8, 4), mesh, Shard(0))}
+    counts = []
+    with granary.Publisher(repo, group=dist.group.WORLD, timeout=60) as publisher:
+        for step in range(3):
+            for _ in range(step):
+                with pytest.raises(granary.GranaryError):
+                    publisher.publish(iter((tensors | {"c": None if dist.get_rank() == step else torch.ones(1)}).items())).result()
+            publisher.publish(tensors | {"c": torch.full((1,), step)})
+            publisher._settle()
+            dist.barrier()
+            counts.append(store.num_keys())
+            dist.barrier()
+    assert len(set(counts)) == 1, counts
+
+
 if __name__ == "__main__":
     dist.init_process_group("gloo")
     for scene in [
@@ -136,6 +153,7 @@ if __name__ == "__main__":
         one_ranks_failure_reaches_all,
         the_ranks_go_on_together_after_one_has_failed,
         ranks_at_odds_get_an_error_and_not_into_a_collective,
+        steps_leave_no_keys_in_the_store,
     ]:
         scene(sys.argv[1])
     dist.barrier()

@@ -45,7 +45,10 @@ func New(p *pull.Puller) *Follower {
 		}
 		// A step's garbage would add up to as much as a small model. The next step needs those pages again, but not those of a larger pull.
 		if r.Bytes.Hub+r.Bytes.Peers > largePull {
-			go debug.FreeOSMemory()
+			go func() {
+				runtime.GC() // A pool lets go at the second collection.
+				debug.FreeOSMemory()
+			}()
 		} else {
 			go runtime.GC()
 		}

@@ -92,6 +92,9 @@ func (p *Puller) beginAttempt(news pullpatch.News, stock spare.Inventory) {
 	}
 	f := &patching.Fetcher{Next: next, Shared: true, Spools: &p.earlySpools, Density: &p.density,
 		Ready: func() (int64, error) { return stock.Room, nil }}
+	if p.memory != nil {
+		f.Live = p.memory.Live
+	}
 	p.attempt = patching.BeginAttempt(f, p.Hub, news.Attempt, news.Signers, stock.Live, stock.Spares, stock.Dir)
 }
 

@@ -15,6 +15,8 @@ type Memory interface {
 	folder.Folder
 	// Reuse makes the live file with the SHA-256 base into f's draft and sets f.Reused, unless it would rather make a new file.
 	Reuse(ctx context.Context, f *assemble.File, base string)
+	// Live returns the live file with a SHA-256, or nil.
+	Live(sum string) assemble.Live
 }
 
 // KeepIn makes Follow put the files into m, and write nothing to a disk. A switch then never waits for Reload.

@@ -185,7 +185,7 @@ class Publisher:
             self._spare, pending.sent, pending.seconds = 1 - self._spare, outcome["bytes"]["sent"], outcome["seconds"]
             pending.set_result(outcome["commit"])
             if self._ranks:
-                self._ranks.forget(name)
+                self._ranks.forget()
 
     def _settle(self) -> None:
         if self._last and os.getpid() == self._owner:

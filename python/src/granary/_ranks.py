@@ -21,7 +21,7 @@ class Ranks:
         self.run = names[0]  # differs between a job's attempts
         self._rank, self._store = group.rank(), group.get_group_store()
         self._size, self._timeout = group.size(), timeout
-        self._meetings = "", 0  # a step, and how many of its meetings this rank has had
+        self._meetings: dict[str, int] = {}  # how many this rank has had, in each step since the last commit
 
     def agree(self, step: str, layout: str) -> None:
         """Follows a step's last tensor."""
@@ -41,7 +41,7 @@ class Ranks:
             self._store.wait([key], timedelta(seconds=self._timeout))
         if (outcome := self._store.compare_set(key, "", f"some rank has not come within {self._timeout:g} s").decode()) != _ALL_HAVE_COME:
             raise GranaryError(f"nothing was committed, since {outcome}")
-        self._meetings = step, self._meetings_had(step) + 1
+        self._meetings[step] += 1
 
     def report_failure(self, step: str, why: BaseException) -> None:
         failure = f"rank {self._rank} failed: {str(why) or repr(why)}"
@@ -60,22 +60,19 @@ class Ranks:
         key = f"granary/{step}/failure"
         return self._store.get(key).decode() if self._store.check([key]) else None
 
-    def forget(self, step: str) -> None:
-        """Follows the commit."""
-        if self._rank == 0:
-            had = self._meetings_had(step)
-            for key in ["layout", f"meeting {had}", *(f"meeting {n}{part}" for n in range(had) for part in ["", "/about", "/come"])]:
+    def forget(self) -> None:
+        """Follows a commit, by which all ranks have also left the steps that failed before it."""
+        steps, self._meetings = self._meetings, {}
+        for step, had in steps.items() if self._rank == 0 else ():
+            for key in ["layout", "failure", "skipped", *(f"meeting {n}{part}" for n in range(had + 1) for part in ["", "/about", "/come"])]:
                 self._store.delete_key(f"granary/{step}/{key}")
 
     def _compare(self, key: str, own: str) -> None:
         if self._store.compare_set(key, "", own).decode() != own:
             raise TensorError(_MUST_AGREE)
 
-    def _meetings_had(self, step: str) -> int:
-        return self._meetings[1] if self._meetings[0] == step else 0
-
     def _next_meeting(self, step: str) -> str:
-        return f"granary/{step}/meeting {self._meetings_had(step)}"
+        return f"granary/{step}/meeting {self._meetings.setdefault(step, 0)}"
 
     def _call_off_meeting(self, step: str, why: str) -> None:
         self._store.compare_set(self._next_meeting(step), "", why)

@@ -46,30 +46,36 @@ func (l *Log) Change(at int64, n int, change func(data []byte)) {
 	defer release()
 	copy(old, data)
 	change(data)
-	l.compare(at, old[:n])
+	eachDifference(l.file, at, old, l.add)
 }
 
-// compare notes how the file differs from what it had at an offset.
-func (l *Log) compare(at int64, old []byte) {
+// eachDifference calls found for each span of other that differs from what the file has from an offset on.
+func eachDifference(file []byte, at int64, other []byte, found func(at int64, span []byte, offsets []uint16)) {
 	room := offsetLists.Get()
 	defer offsetLists.Put(room)
-	for span := range slices.Chunk(old, spanLen) {
-		if offsets := room.differences(span, l.file[at:][:len(span)]); len(offsets) > 0 {
-			l.add(at, span, offsets)
+	for span := range slices.Chunk(other, spanLen) {
+		if offsets := room.differences(span, file[at:][:len(span)]); len(offsets) > 0 {
+			found(at, span, offsets)
 		}
 		at += int64(len(span))
 	}
 }
 
 func (l *Log) add(at int64, old []byte, offsets []uint16) {
-	e := entry{from: at + int64(offsets[0]), to: at + int64(offsets[len(offsets)-1]) + 1}
 	if l.reserve(len(offsets), len(offsets) > len(old)/denseShare) {
-		e.from, e.offsets, e.old = at, slices.Clone(offsets), make([]byte, len(offsets))
-		for i, offset := range offsets {
-			e.old[i] = old[offset]
-		}
+		l.append(listing(at, old, offsets))
+	} else {
+		l.append(entry{from: at + int64(offsets[0]), to: at + int64(offsets[len(offsets)-1]) + 1})
 	}
-	l.append(e)
+}
+
+// listing returns an entry that has these bytes of a span.
+func listing(at int64, span []byte, offsets []uint16) entry {
+	e := entry{from: at, to: at + int64(offsets[len(offsets)-1]) + 1, offsets: slices.Clone(offsets), old: make([]byte, len(offsets))}
+	for i, offset := range offsets {
+		e.old[i] = span[offset]
+	}
+	return e
 }
 
 // reserve reports whether so many changes are to be listed.

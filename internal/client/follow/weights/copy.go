@@ -5,7 +5,7 @@
 //
 //   - Readers hear of a version only from Publish, which a pull calls once every file has its SHA-256.
 //   - From the moment that a live file is reused until the next Publish, the copy is spoiled, and no reader gets anything of it.
-//   - A file that is on loan to a reader is not changed.
+//   - A file that is on loan, to a reader or for a try (live.go), is not changed.
 //   - A reader's backlog has at least every element that has had another value since the version that the reader last applied.
 //
 // A pull that fails is undone by the logs, so the next has its bases.
@@ -151,7 +151,7 @@ func (c *Copy) Reuse(ctx context.Context, target *assemble.File, base string) {
 	c.live.published.Spoil(errSpoiled)
 	delete(c.checked, base)
 	f.was, f.log = base, changes.NewLog(f.bytes)
-	c.drafts[target.SHA256], target.Reused = f, reused{f.log, base}
+	c.drafts[target.SHA256], target.Reused = f, reused{f.log, f, base}
 }
 
 // awaitReturn reports whether a file is on no loan. A reader that keeps one must not hold up the others for long.
@@ -166,6 +166,8 @@ func (c *Copy) awaitReturn(ctx context.Context, f *file) bool {
 		ctx, cancel = context.WithDeadline(ctx, c.waitedSince.Add(patience))
 		defer cancel()
 	}
+	f.isAwaited = true
+	defer func() { f.isAwaited = false }()
 	return c.await(ctx, func() bool { return f.loans == 0 }) == nil
 }
 

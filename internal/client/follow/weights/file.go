@@ -22,7 +22,8 @@ type file struct {
 	was string
 	log *changes.Log
 
-	loans     int // how many readers need it to stay as it is
+	loans     int  // how many readers and tries need it to stay as it is
+	isAwaited bool // by a pull that is to reuse it
 	isDropped bool
 }
 
@@ -70,7 +71,8 @@ func (f *file) endLoan() {
 // reused is a file as a pull patches it.
 type reused struct {
 	*changes.Log
-	was string
+	file *file
+	was  string
 }
 
 func (r reused) Was() string { return r.was }

@@ -5,7 +5,7 @@ package assemble
 // Its stretches are hashed like any others. A File that adopts them needs only the rest of its patch, and is checked by its
 // SHA-256 as always. So the pieces of a push that was never committed cost time, and cannot give a wrong file.
 //
-// Without a spare the stretches are only held, and the Patching that adopts them applies them.
+// Without a spare the stretches are only held, and the Patching that adopts them applies them. rehearsal.go can shorten that.
 
 import (
 	"cmp"
@@ -27,6 +27,10 @@ type Early struct {
 	ctx     context.Context
 	cancel  func()
 	writing sync.RWMutex // is locked for reading while a block is applied
+
+	rehearsal *Rehearsal
+	live      Live // nil unless its stretches are rehearsed
+	liveSum   string
 
 	mu        sync.Mutex
 	stretches []*Stretch // in order
@@ -72,6 +76,7 @@ func (f *patchedFile) takeOver(s *Stretch) *Stretch {
 	own := &Stretch{Range: s.Range, file: f, isFinal: true, applied: make(chan struct{}), lost: s.lost}
 	f.patching.onStart = append(f.patching.onStart, func() error {
 		if f.patching.await(s) == nil {
+			own.rehearsed.Store(s.rehearsed.Swap(nil))
 			own.Apply(s.held)
 		}
 		return nil
@@ -81,7 +86,7 @@ func (f *patchedFile) takeOver(s *Stretch) *Stretch {
 
 func (e *Early) apply(s *Stretch, next Blocks) {
 	if s.IsHeld() {
-		s.held = next
+		s.held = e.rehearse(s, next)
 		close(s.applied)
 		return
 	}
@@ -113,6 +118,11 @@ func (e *Early) Stop() {
 	e.writing.Lock()
 	defer e.writing.Unlock()
 	e.cancel()
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	for _, s := range e.stretches {
+		s.rehearsed.Store(nil) // Peers may keep the attempt in memory.
+	}
 }
 
 // Adopt has a Patching take the stretches that have been applied, or are still to be, for those of the file. The file's one

@@ -29,7 +29,7 @@ type Reused interface {
 
 func (s *Stretch) applyToReused(ctx context.Context, next Blocks) error {
 	draft := s.file.Reused
-	for at := s.From; at < s.To && ctx.Err() == nil; {
+	for at := s.applyRehearsed(next); at < s.To && ctx.Err() == nil; {
 		n, fill := next()
 		if n == 0 || at+int64(n) > s.To {
 			break

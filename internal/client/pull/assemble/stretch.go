@@ -11,6 +11,7 @@ import (
 	"errors"
 	"io"
 	"os"
+	"sync/atomic"
 
 	"granary/internal/client/pull/spare"
 	"granary/internal/crc32c"
@@ -44,6 +45,8 @@ type Stretch struct {
 	held  Blocks          // is set in place of applying it, if it IsHeld
 	lost  context.Context // if set, has ended by the time that it is known never to be applied
 	lose  func()
+
+	rehearsed atomic.Pointer[rehearsed]
 }
 
 // Apply applies the stretch on any core, once the version before it is there. It may be called once, during Patching.Run. It

@@ -49,12 +49,15 @@ func BeginAttempt(f *Fetcher, hub Hub, name string, signers []ed25519.PublicKey,
 	f.Plans, f.window = &Plans{hub: hub}, newWindow(f.Density)
 	a := &Attempt{Name: name, files: map[string]earlyFile{}, cancel: cancel, grown: make(chan struct{}, 1),
 		set: &set{Fetcher: f, bases: bases{}, signers: signers, spool: f.Spools.add(dir), ended: ctx.Done()}}
-	cores := semaphore.NewWeighted(int64(runtime.GOMAXPROCS(0)))
+	cores, rehearsal := semaphore.NewWeighted(int64(runtime.GOMAXPROCS(0))), &assemble.Rehearsal{}
 	for i, o := range live {
 		if _, isTwin := a.files[o.SHA256]; isTwin {
 			continue
 		}
 		a.files[o.SHA256], a.bases[o.SHA256] = earlyFile{assemble.NewEarly(spares[i], o.Size, cores), len(a.parts)}, o.Path
+		if f.Live != nil {
+			a.files[o.SHA256].Rehearse(rehearsal, f.Live(o.SHA256), o.SHA256)
+		}
 		a.set.files = append(a.set.files, o.SHA256)
 		for range o.Size/pullpatch.EarlySlotLen + 1 {
 			a.parts = append(a.parts, &part{})

@@ -37,6 +37,8 @@ type Fetcher struct {
 	Ready   func() (spare int64, _ error)
 	Fetched func() // if set, is called once all the pieces have come
 	Say     func(message string)
+	// Live, if set, gives the files in memory on which an Attempt may try its pieces.
+	Live func(sum string) assemble.Live
 
 	window            *window
 	spooled, inMemory atomic.Int64
