@@ -24,7 +24,7 @@ type attempt struct {
 	ended   chan struct{}
 }
 
-// beginAttempt gives a file in two stretches. Its channel has a value for each, once the last block has been decoded.
+// beginAttempt gives a file in two stretches. ended gets a value whenever the last block of one has been decoded.
 func (p *puller) beginAttempt(content []byte) *attempt {
 	const blockLen = 300_000
 	size, waypoints := int64(len(content)), sha256lanes.New().AddWithWaypoints(content)
@@ -90,7 +90,7 @@ func TestAnAttemptIsDecodedBeforeItsCommitAndLeavesTheLiveVersionAlone(t *testin
 	for _, fate := range []string{"committed", "abandoned", "made anew", "mistaken", "overtaken", "dense", "committed"} {
 		next := stepFrom(random, live, size/100)
 		if fate == "dense" {
-			next = stepFrom(random, live, 2*size)
+			rand.NewChaCha8([32]byte{}).Read(next)
 		}
 		content := checkpointOf(next, 0)
 		a := p.beginAttempt(content)
