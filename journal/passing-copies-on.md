@@ -18,6 +18,9 @@ A stager agrees to a chain in its first report. An earlier release does not, and
 So a gateway reckons when the first should have finished, from the bytes that it has under way and its recent rate.
 That alone took too many chains for late: in the run below the budget of spares was spent, and each spare also broke a chain. Since then, a head that keeps pace with those on other stagers is excused.
 
+A tester, which was a model, found that slow clients spoiled both judgements. Beside eight of them, a bundle of 10 MB waited 32 s for a slow head, and 0.17 s without chains.
+Chains that only wait for their clients now count for neither, and cannot lower the rate. The same bundle took 0.9 s, as it does on a calm gateway that has yet to learn its rate.
+
 ## Reads
 
 | Option | | Choice |

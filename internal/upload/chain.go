@@ -39,6 +39,14 @@ type link struct {
 // endsChain reports whether the copy goes last. In the calm case that is the third, so its stager can be told beforehand that nobody will read it.
 func (c *stagerCopy) endsChain() bool { return c.number == storage.Copies }
 
+// awaitsClient reports whether the copy has about all that has come of an unfinished bundle. Its pace then says nothing of stagers.
+func (c *stagerCopy) awaitsClient() bool {
+	in := c.race.in
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	return in.table == nil && int64(in.checked)-c.received.Load() <= 2*step
+}
+
 // formChain links the copies that have room, in the order of their stagers' ranks.
 func (r *race) formChain() {
 	var chain []*stagerCopy

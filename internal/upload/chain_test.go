@@ -13,6 +13,7 @@ import (
 
 	"granary/internal/catalog"
 	"granary/internal/catalog/storage"
+	"granary/internal/format/bundle"
 	"granary/internal/must"
 	"granary/internal/piece"
 )
@@ -138,7 +139,7 @@ func TestGatewayGoesRoundAnyStagerOfAChain(t *testing.T) {
 func TestOnlyAChainThatIsBehindTheOthersLosesItsExcuse(t *testing.T) {
 	s := newStagers(nil)
 	head := func(stager catalog.NodeID, received int64) *stagerCopy {
-		c := &stagerCopy{}
+		c := &stagerCopy{race: &race{in: alreadyChecked(nil, bundle.Table{})}}
 		c.to.ID = stager
 		c.received.Store(received)
 		s.heads[c] = time.Now().Add(-time.Hour)
@@ -155,6 +156,35 @@ func TestOnlyAChainThatIsBehindTheOthersLosesItsExcuse(t *testing.T) {
 	quick := head(3, 900)
 	if s.keepsPace(slow) || !s.keepsPace(quick) {
 		t.Error("the excuse has not passed to the quick chain alone")
+	}
+}
+
+func TestSlowClientsGiveASlowHeadNeitherTimeNorAnExcuse(t *testing.T) {
+	s := newStagers(nil)
+	head := func(stager catalog.NodeID, in *incoming) *stagerCopy {
+		c := &stagerCopy{race: &race{put: piece.Put{Len: 64 << 20}, in: in}}
+		c.to.ID = stager
+		c.received.Store(step)
+		s.heads[c] = time.Now().Add(-time.Minute)
+		return c
+	}
+	slow := head(1, alreadyChecked(nil, bundle.Table{}))
+	alone := s.usualTime()
+	for range 30 {
+		trickling := newIncoming(nil)
+		trickling.advance(step, nil)
+		head(2, trickling)
+	}
+	if s.usualTime() != alone || s.keepsPace(slow) {
+		t.Errorf("beside slow clients a head has %v in place of %v, and is excused: %t", s.usualTime(), alone, s.keepsPace(slow))
+	}
+	s.noteTime(time.Minute, time.Second/10)
+	if s.usualTime() != alone {
+		t.Errorf("after a slow client a head has %v in place of %v", s.usualTime(), alone)
+	}
+	s.noteTime(time.Minute, time.Minute/2)
+	if s.usualTime() <= alone {
+		t.Error("slow stagers get no more time")
 	}
 }
 

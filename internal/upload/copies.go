@@ -206,7 +206,7 @@ func (r *race) finish(ctx context.Context) error {
 				return o.Err
 			} else if o.Err == nil && len(r.receipts) == 1 {
 				if isChained {
-					r.stagers.noteTime(time.Since(began))
+					r.stagers.noteTime(time.Since(began), time.Since(r.in.wholeAt))
 				}
 				startJudging()
 			}

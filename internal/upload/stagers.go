@@ -111,10 +111,12 @@ func (s *stagers) beginChain(head *stagerCopy) (end func()) {
 	}
 }
 
-// chained is the bytes of the bundles that are on their way down chains. The caller must have locked mu.
+// chained is the bytes of the bundles that are waiting for their chains. The caller must have locked mu.
 func (s *stagers) chained() (sum float64) {
 	for head := range s.heads {
-		sum += float64(head.race.put.Len)
+		if !head.awaitsClient() {
+			sum += float64(head.race.put.Len)
+		}
 	}
 	return sum
 }
@@ -125,7 +127,7 @@ func (s *stagers) keepsPace(head *stagerCopy) bool {
 	defer s.mu.Unlock()
 	var bytes, seconds float64
 	for other, began := range s.heads {
-		if other.to.ID != head.to.ID {
+		if other.to.ID != head.to.ID && !other.awaitsClient() {
 			bytes, seconds = bytes+float64(other.received.Load()), seconds+time.Since(began).Seconds()
 		}
 	}
@@ -139,9 +141,12 @@ func (s *stagers) usualTime() time.Duration {
 	return time.Duration(s.chained() / s.rate * float64(time.Second))
 }
 
-// noteTime learns from a chain whose first copy has just been synced.
-func (s *stagers) noteTime(took time.Duration) {
+// noteTime learns from a chain whose first copy has just been synced. If most of its time went by before the client
+// had sent all, it shows only that chains are no slower.
+func (s *stagers) noteTime(took, sinceWhole time.Duration) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.rate += (s.chained()/took.Seconds() - s.rate) / 4
+	if rate := s.chained() / took.Seconds(); rate > s.rate || sinceWhole > took/4 {
+		s.rate += (rate - s.rate) / 4
+	}
 }
