@@ -74,7 +74,7 @@ func (h *holdings) endChains(ctx context.Context, links []lastLink) {
 		p, l, err := h.coder.codeAgain(ctx, link)
 		if err != nil {
 			slog.Debug("the next step will end a chain", "bundle", link.ref.Hash.String(), "error", err)
-		} else if l.NeedsNewBase(p.Member) {
+		} else if l.wantsNewBase(p.Member) {
 			h.bases.want(link.flow, l.mainBase(), link.ref)
 		} else if size < fullPack && Fits(append(patches, p)) {
 			patches, size = append(patches, p), size+p.Len()

@@ -3,6 +3,7 @@ package recode
 import (
 	"context"
 	"sync"
+	"time"
 
 	"granary/internal/format/bundle"
 	"granary/internal/upload"
@@ -12,6 +13,15 @@ import (
 func (r *Receiver) MakePlain(ctx context.Context, flow upload.Flow, patched bundle.Ref) error {
 	return r.bases.makePlain(ctx, flow, patched)
 }
+
+// EndChains does at once what waits for a calm.
+func (r *Receiver) EndChains(ctx context.Context) {
+	r.steps.ended = time.Time{}
+	r.holdings.endChains(ctx, r.holdings.takeLinks())
+}
+
+// HasLastLink reports whether a chain is waiting to be ended.
+func (r *Receiver) HasLastLink() bool { return len(r.holdings.unended) > 0 }
 
 // BeforeNextPack has do called when the next pack is about to be staged.
 func (r *Receiver) BeforeNextPack(do func()) {

@@ -88,6 +88,9 @@ func (n *newBases) run(ctx context.Context) {
 	}
 }
 
+// wantsNewBase reports whether a pushed bundle is to be stored plain after its step.
+func (l Leaning) wantsNewBase(m *pack.Member) bool { return l.NeedsNewBase(m) || l.isClosing() }
+
 // isClosing reports whether a later step would lose much of its base to cleanup, and so have to be staged plain while its trainer waits.
 func (l Leaning) isClosing() bool {
 	var closing, all int

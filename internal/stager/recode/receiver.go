@@ -139,7 +139,7 @@ func (r *Receiver) storeOnce(ctx context.Context, a *arrival) (_ bundle.Ref, lea
 		intermediates, _ := r.coder.intermediates.Get(a.Hash)
 		r.coder.lineages.expect(a.Flow, a.Hash, intermediates)
 	}
-	if ref.Gen != 0 && (leaning.NeedsNewBase(member) || leaning.isClosing()) {
+	if ref.Gen != 0 && leaning.wantsNewBase(member) {
 		r.bases.want(a.Flow, leaning.mainBase(), ref)
 	}
 	return ref, leaning, err
