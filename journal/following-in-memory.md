@@ -46,7 +46,7 @@ So it rehearses: each block is decoded and hashed in a buffer, and only the diff
 An attempt that changes more than a 32nd of the bytes is only held from there on, as before.
 
 `bench loop --ways early --hosts 30 --stagers 3 --gateways 1 --servers 2 --steps 7`, with 270 MB on four cores of a busy machine, once each. From the commit to the last model took 0.68 s (0.59-0.74) before, and 0.33 s (0.28-0.41) after.
-The peak of memory stayed at 1.24 copies. A server with many cores has less to gain at this size.
+With 800 MB and one server it took 0.41 s, and 1.02 s without `early`. A server with many cores has less to gain. The peak of memory stayed at 1.24 copies for 270 MB, and 1.16 for 800 MB.
 
 ## What failed, and wrong guesses
 
