@@ -39,6 +39,14 @@ type link struct {
 // endsChain reports whether the copy goes last. In the calm case that is the third, so its stager can be told beforehand that nobody will read it.
 func (c *stagerCopy) endsChain() bool { return c.number == storage.Copies }
 
+// awaitsClient reports whether the copy has about all that has come of an unfinished bundle. Its pace then says nothing of stagers.
+func (c *stagerCopy) awaitsClient() bool {
+	in := c.race.in
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	return in.table == nil && int64(in.checked)-c.received.Load() <= 2*step
+}
+
 // formChain links the copies that have room, in the order of their stagers' ranks.
 func (r *race) formChain() {
 	var chain []*stagerCopy
@@ -72,10 +80,10 @@ func (r *race) hasChain() bool {
 	return false
 }
 
-// goRound has the gateway send the rest to a copy that has failed or lags, and to the one that reads it. If its source has
-// finished, the fault may be in the route between them, so its stager stays out of chains for a while.
+// goRound has the gateway send the rest to a copy that has failed or lags, and to the one that reads it. If it has got nothing
+// from a source that has finished, the route between them may be cut, so its stager stays out of chains for a while.
 func (r *race) goRound(laggard *stagerCopy) {
-	if laggard.source != nil && laggard.source.isSynced {
+	if laggard.source != nil && laggard.source.isSynced && laggard.received.Load() == 0 {
 		r.stagers.unchain(laggard.to.ID)
 	}
 	for c := range r.quorum.Running() {
