@@ -255,7 +255,7 @@ func (s *server) harm(ctx context.Context, p *os.Process, within time.Duration) 
 
 func (s *server) tally(got pull.Bytes) {
 	for what, happened := range map[string]bool{"into a cache": s.localDir == "", "into a folder": s.localDir != "", "from peers": got.Peers > 0,
-		"patched": s.has != "" && got.Hub+got.Peers < tunedSize/2} { // plain parts take more than 0.8
+		"patched": s.has != "" && got.Hub+got.Peers < tunedSize/2} { // whole parts take about two thirds
 		if happened {
 			s.fleet.count(what)
 		}
