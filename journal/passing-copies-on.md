@@ -20,6 +20,7 @@ That alone took too many chains for late: in the run below the budget of spares 
 
 A tester, which was a model, found that slow clients spoiled both judgements. Beside eight of them, a bundle of 10 MB waited 32 s for a slow head, and 0.17 s without chains.
 Chains that only wait for their clients now count for neither, and cannot lower the rate. The same bundle took 0.9 s, as it does on a calm gateway that has yet to learn its rate.
+It also found that the death of a later stager went unnoticed until its copy was late, since nothing was written to it. The order is now repeated every 100 ms.
 
 ## Reads
 

@@ -27,6 +27,9 @@ const (
 	chainBroken = "broken" // the fetch has failed, so the sender is to send the rest
 )
 
+// orderEvery is how often an order to fetch is repeated. While a request's body is open, only a write shows that its connection has closed.
+const orderEvery = 100 * time.Millisecond
+
 // order says where a piece's bytes come from.
 type order struct {
 	From   catalog.NodeID // the stager that has them, or 0 if they follow the order
@@ -90,7 +93,9 @@ func (b *chainedBody) begin() error {
 	go func() {
 		defer close(b.nextRead)
 		defer b.stop()
-		b.next, b.nextErr = readOrder(b.body)
+		for b.next = first; b.next == first && b.nextErr == nil; {
+			b.next, b.nextErr = readOrder(b.body)
+		}
 	}()
 	if b.fetched, err = b.fetch(first.From); err != nil {
 		return b.resume()

@@ -12,6 +12,7 @@ import (
 	"net/textproto"
 	"strconv"
 	"sync"
+	"time"
 
 	"granary/internal/catalog"
 	"granary/internal/rpc"
@@ -150,16 +151,19 @@ func (u *Upload) InChain() bool { return u.inChain }
 // Follow has the node fetch the piece from a stager where it is arriving, and reports whether it has got all of it. If it has
 // not, or if detach is closed first, go on with StartAt and Write. Either way, compare the Sum in the receipt.
 func (u *Upload) Follow(from catalog.NodeID, detach <-chan struct{}) (isWhole bool, _ error) {
-	if err := binary.Write(u, binary.BigEndian, order{From: from}); err != nil {
-		return false, err
-	}
-	select {
-	case isWhole = <-u.fetched:
-		return isWhole, nil
-	case <-detach:
-		return false, nil
-	case <-u.done:
-		return false, cmp.Or(u.err, errEarlyReceipt)
+	for again := time.Tick(orderEvery); ; {
+		if err := binary.Write(u, binary.BigEndian, order{From: from}); err != nil {
+			return false, err
+		}
+		select {
+		case <-again:
+		case isWhole = <-u.fetched:
+			return isWhole, nil
+		case <-detach:
+			return false, nil
+		case <-u.done:
+			return false, cmp.Or(u.err, errEarlyReceipt)
+		}
 	}
 }
 
