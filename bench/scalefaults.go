@@ -120,16 +120,16 @@ func (p *place) suffer(ctx context.Context, step int, leads bool, after time.Dur
 		clock.Sleep(ctx, longestPause)
 		p.probe.signal(syscall.SIGCONT)
 	})
-	throttle := func(stoppedSlices time.Duration) {
+	throttle := func(stoppedFor time.Duration) {
 		for ctx.Err() == nil {
 			p.probe.signal(syscall.SIGSTOP)
-			time.Sleep(stoppedSlices * slowSlice)
+			time.Sleep(stoppedFor)
 			p.probe.signal(syscall.SIGCONT)
 			time.Sleep(slowSlice)
 		}
 	}
-	on(throttled, troubled, func() { throttle(2) })
-	on(slowLeader, leads, func() { throttle(4) })
+	on(throttled, troubled, func() { throttle(2 * slowSlice) })
+	on(slowLeader, leads, func() { throttle(4 * slowSlice) })
 	for range 2 * runtime.NumCPU() {
 		on(busy, troubled, func() {
 			loop := exec.CommandContext(ctx, "sh", "-c", "while :; do :; done")
