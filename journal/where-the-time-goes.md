@@ -293,6 +293,86 @@ Is it pulled within twice the links' limit by servers that take all of it? Twelv
 From the commit to the last server took 8.1 to 9.9 s, and the farthest link needs 6.8 s. `2b018913` took 34 to 43 s for 39 servers. A site took 1.16 copies.
 The push took 7.4 to 11.5 s against a limit of 2.2, and the three stagers took 17 CPU s/GB. Nobody has tuned dense steps.
 
+## `25ab63fb`, on 104 machines
+
+**The median of eighteen steps took 6.5 s, and this hardware needs 3.1 s.** That is 2.1 times the limit. The worst took 3.5 times and the next 2.5, so the goal of 2 at p95 is still missed.
+The push has become steady. What is left of the tail is one slow gateway, and one top-up.
+
+The question was what a step takes with [restarts awaited](top-ups-and-steps.md), [chains ended between steps](ending-chains-between-steps.md), [fewer calls to the leader](the-leaders-load.md), [mapped files](reading-in-place.md) and [byte planes](byte-planes.md).
+This is one run of `bench scale --preset full --steps 18 --spare 3 --faults 3:missed,6:paused,8:slow,10:dead,12:added,13-17:missed`, in the layout above, for 14 minutes. All 748 files that servers hashed were the trainer's.
+
+**These machines were quicker than the last run's,** and only in one step was the last rank one that had lost about half of its CPU. So the seconds fell, and the ratios did not. The limit is counted as before: 2.12 s for one SHA-256 over a file, 0.1 s for the commit and 0.85 s for the pull.
+With only the pull's two round trips it would be 2.4 s, and the median 2.7 times that.
+
+| Step | Fault | Ranks have read | Bundles are stored | Commit | Servers have switched | Over the limit; over the slowest's | A bundle's request: typical, slowest 1% |
+|---|---|---|---|---|---|---|---|
+| 1 |  | 3.3, 4.3, 4.5 | 6.3, 6.5, 6.5 | 6.9 | 7.1, 7.2, **7.6** | 2.5; 1.7 | 1.1, 4.1 |
+| 2 |  | 3.5, 3.8, 4.0 | 5.1, 5.2, 5.2 | 5.6 | 5.7, 5.8, **5.8** | 1.9; 1.4 | 0.9, 2.7 |
+| 3 | A server is stopped | 3.5, 3.8, 3.9 | 5.1, 5.2, 5.2 | 5.6 | 5.8, 7.2, **7.7** | 2.5; 1.9 | 1.0, 2.6 |
+| 4 |  | 3.5, 3.9, 4.3 | 5.3, 5.5, 5.5 | 10.2 | 10.5, 10.6, **10.7** | 3.5; 2.7 | 0.9, 2.5 |
+| 5 |  | 3.4, 3.7, 3.7 | 4.3, 4.4, 4.5 | 4.9 | 5.1, 6.3, **6.9** | 2.2; 1.7 | 0.8, 1.8 |
+| 6 | A stager is paused | 3.3, 3.9, 4.3 | 4.4, 4.8, 5.5 | 5.8 | 5.9, 6.6, **7.7** | 2.5; 1.5 | 0.9, 2.3 |
+| 7 |  | 3.4, 3.6, 3.8 | 4.3, 4.5, 4.8 | 5.1 | 5.2, 5.3, **5.6** | 1.8; 1.4 | 0.8, 2.2 |
+| 8 | A stager has a third of its time | 3.3, 3.7, 4.2 | 4.5, 4.6, 4.9 | 5.1 | 5.3, 5.4, **5.7** | 1.9; 1.5 | 0.8, 2.3 |
+| 9 |  | 3.4, 3.8, 4.2 | 4.3, 4.5, 4.5 | 4.8 | 5.0, 5.1, **5.9** | 1.9; 1.3 | 0.8, 2.0 |
+| 10 | A stager dies | 3.3, 3.8, 4.1 | 5.2, 5.2, 5.2 | 5.8 | 6.0, 6.0, **6.3** | 2.1; 1.6 | 1.0, 2.6 |
+| 11 |  | 3.3, 3.8, 4.0 | 4.4, 4.7, 4.9 | 5.2 | 5.4, 5.5, **5.7** | 1.9; 1.4 | 0.9, 2.2 |
+| 12 | Three stagers have joined | 3.5, 3.8, 4.7 | 4.7, 4.9, 5.3 | 5.7 | 5.9, 6.3, **7.2** | 2.3; 1.8 | 0.9, 2.5 |
+| 13 | A server is stopped | 3.6, 3.8, 4.7 | 4.9, 5.1, 5.2 | 5.5 | 5.7, 6.0, **6.6** | 2.2; 1.7 | 1.1, 2.5 |
+| 14 | A server is stopped | 3.4, 3.6, 4.2 | 4.1, 4.4, 4.8 | 5.1 | 5.2, 5.3, **5.3** | 1.7; 1.4 | 0.8, 1.7 |
+| 15 | A server is stopped | 3.4, 3.8, 5.7 | 4.5, 4.9, 6.0 | 6.4 | 6.6, 6.7, **6.7** | 2.2; 1.1 | 0.9, 2.1 |
+| 16 | A server is stopped | 3.5, 3.8, 3.8 | 4.3, 4.5, 4.5 | 4.9 | 5.1, 5.8, **6.3** | 2.1; 1.4 | 0.8, 1.7 |
+| 17 | A server is stopped | 3.6, 4.1, 4.8 | 5.3, 5.4, 5.5 | 5.7 | 5.9, 6.3, **6.3** | 2.0; 1.3 | 0.8, 2.5 |
+| 18 |  | 3.6, 3.9, 4.5 | 5.6, 6.0, 6.2 | 6.5 | 6.7, 6.8, **6.9** | 2.2; 1.6 | 0.9, 3.3 |
+
+| Medians of the steps without a stager's fault | `2b018913` | `b5f7546c` | `25ab63fb` | Goal |
+|---|---|---|---|---|
+| A step, s; over its limit | 14 to 27; 5 to 10 | 7.4; 2.0 | 6.3; 2.1 | |
+| The worst step of all, over the limit | 10 | 3.5 | **3.5** | 2 |
+| With a slow, a paused and a dead stager, and with three added, over calm. One step each | | 1.05; 0.9; 1.8; 0.9 | 0.9; 1.2; 1.0; 1.1 | 1.3 |
+| From the commit to the last server, s | 4 to 9 | 0.29 | 0.51 | 1.7 |
+| A server that has missed one step; five, s | 99 | 2.9 | **4.4; 6.2** | 1.5 and 3 times a usual pull |
+| Ranks' CPU, s/GB | | 3.1 | 2.5 | |
+| The stagers' CPU over its floor, with the work between steps: step 1; the median | 1.6; 3.3 | 3.7; 1.5 | **4.0; 2.1** | 1.5 |
+| The same in s/GB, the median | 4.5 | 4.5 | 4.2 | |
+| What stagers send, over the patch | 6 to 21 | 15 | **20** | 10 |
+| Commands; other calls to the leader, for each GB | 55; 250 | 6; 59 | **7;** 23 | 5; 25 |
+| Bundles in a pack | 3 | 12 | **10** | 12 |
+| The first version; its first pull, s | 110; 148 | 178; 164 | **157; 124** | 61; 61 |
+
+Ending chains between steps stores those bundles twice, in more packs. We take that for most of the rise in the stagers' bytes, though one machine had shown only 5%.
+
+### What the machines did
+
+Means of the calm steps, until 90% had finished.
+
+| | Computing | Taken by other tenants | Idle | Sent, MB/s | Waiting for |
+|---|---|---|---|---|---|
+| Ranks | 44% | 5% | 51% | 14 | Each file's one SHA-256, and 21 bundles' answers |
+| Gateways, in the push | 29% | 12% | 59% | 91 | Stagers, with 66 bundles each |
+| Stagers | 51% | 10% | 39% | 83 | 15 bundles for their pack, and 4 for a core |
+| The leader | 48% | 4% | 48% | 7 | Its disk was 4% busy. A step had 1,800 `ListChanges`, 690 `GetLineage` and 630 `GetGenerations` |
+| Servers, after the commit | 5% | 2% | 93% | 0 | Two round trips, and early pieces that were still on their way |
+
+### Why the last were last
+
+- **A slower gateway.** In seven steps the last server came over a second after the commit. In six of them it was one of the four that call the same gateway, which lost 36% of its CPU in the step that we looked at.
+  The benchmark gives each client one gateway's address, so none could [go round it](../docs/pull.md#patches). The server that missed steps was among those four. It got nothing for 0.8 s, and then 60 to 100 MB/s over a link of 250.
+- **A top-up at the commit,** in step 4 alone: 4.7 s, with three tries of the commit. The wait for a restarting host did not cover it, and we do not know whether that host was down for longer, or only slow to answer.
+- **The stagers,** in most steps. The last bundle was stored 1.0 s after the last rank had read. A fifth of the bundles began from their base, of which step 1 is over a third.
+- **The first version followed the gateways too.** Ranks of the quickest had stored it after 70 to 76 s. Those of three that lost 33 to 55% of their CPU took 110 to 156 s. Most stagers sent 0.2 to 0.33 GB/s, of links that carry 0.38.
+  Servers of five gateways had their first pull after 65 to 84 s, and those of the sixth after 110 to 124.
+
+### What stands in the way
+
+| Part of the median step | Takes | Limit | Next |
+|---|---|---|---|
+| The median rank reads | 3.4 s | 2.1 | Eight virtual cores are about four real ones, and a rank takes 2.5 CPU s/GB. Mapping gains a quarter on ext4, and nothing on the benchmark's tmpfs |
+| Until the last rank has read | 0.8 s more | 0 | Slower machines, whose files are nowhere else |
+| Until the last bundle is stored | 1.0 s more | 0.3 | A pack's wait and its three copies. Memory for every stager's share |
+| The commit | 0.35 s, once 4.7 | 0.1 | A spare shard or two for live bases, so that one host's absence needs no top-up |
+| The pull | 0.5 s, or 1 to 2 | 0.2 | Spread each client's requests over the gateways, in the benchmark as in a real hub |
+
 ## The same faults on one machine
 
 A stager had 106 bundles in that run, and `bench step` gives it 3. The first plan was to give each 100 on one machine, by cutting 1 GB into 400 files.
@@ -319,5 +399,3 @@ A high floor flatters the ratios, so compare runs by `stager_cpu_s_per_gb` and b
 
 No goal, check or page of the manual used `bench push`, `ranges`, `place`, `sync`, `bucket`, `minio` or `patches`. Older entries quote them, and `2b018913` is the last release that has them.
 `sites` and `throng` stay because goals rest on them, and `record` and `audit` because they check power cuts.
-
-**The question for the next run at full size.** With restarts awaited, chains ended between steps, fewer calls to the leader and byte planes, is the slowest of eighteen steps within twice the limit? What do five missed steps cost, and the first version?
