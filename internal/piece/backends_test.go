@@ -290,6 +290,19 @@ func TestAShardWhoseAnswerWasLostIsCounted(t *testing.T) {
 	h.await("both shards are counted once", func(h rpc.Health, _ error) bool { return h.Used == want })
 }
 
+func TestAHostRemovesWhatItsInterruptedCheckLeft(t *testing.T) {
+	s := newSite(t, true)
+	must.Do(s.serve("a", "host-0").put(piece.Name{Gen: 1}, []byte("safe")))
+	left := filepath.Join(s.dir("a"), "pieces-v1", "check")
+	must.Do(os.WriteFile(left, []byte("x"), 0o600))
+	h := s.serve("a", "host-0")
+	go h.store.WatchDisk(t.Context(), time.Hour)
+	h.await("the object is gone", func(rpc.Health, error) bool {
+		_, err := os.Stat(left)
+		return os.IsNotExist(err)
+	})
+}
+
 func TestAFailingServiceIsNeverTakenForALoss(t *testing.T) {
 	s := newSite(t, true)
 	h, name := s.serve("a", "host-0"), piece.Name{Gen: 1}

@@ -20,6 +20,9 @@ import (
 // longestCheck bounds a check of object storage. It allows for counting all shards anew.
 const longestCheck = 10 * time.Minute
 
+// checkObject is what a check of writing writes, and then deletes.
+const checkObject = "check"
+
 // load starts an incarnation. As on a disk, a folder without pieces counts as a new one. So does one whose stamp
 // has vanished under the running store, since a shard may have been written between its emptying and now.
 func (s *ObjectStore) load(ctx context.Context) error {
@@ -139,6 +142,8 @@ func (s *ObjectStore) buckets(ctx context.Context) (buckets []uint64, _ error) {
 	for _, entry := range entries {
 		if b, ok := parseBucket(entry); ok {
 			buckets = append(buckets, b)
+		} else if entry == checkObject { // A check was cut short, and the next one removes what it left.
+			s.writing.wanted.Store(true)
 		}
 	}
 	slices.Sort(buckets)
@@ -233,7 +238,7 @@ func (s *ObjectStore) WatchDisk(ctx context.Context, every time.Duration) {
 	}
 	watch(&s.reading, every, func(ctx context.Context) error { _, err := s.confirm(ctx); return err })
 	watch(&s.writing, time.Hour, func(ctx context.Context) error {
-		key := path.Join(formatDir, "check")
+		key := path.Join(formatDir, checkObject)
 		if err := s.objects.Put(ctx, key, 1, strings.NewReader("x")); err != nil {
 			return err
 		}
