@@ -5,7 +5,8 @@ These decisions matter most. [bugs/](bugs) has a file for each bug, with its cau
 
 ## Where the work stands
 
-A calm step of 140 GB takes 7.4 s, or 2.0 times its limit, and the worst of fourteen took 3.5 times. [Where the time goes](where-the-time-goes.md) has the three tables at full size, and what stands in the way.
+The median step of 140 GB takes 6.5 s, or 2.1 times its limit. The worst of eighteen took 3.5 times, and the next 2.5. [Where the time goes](where-the-time-goes.md) has the four tables at full size, and what stands in the way.
+[The whole lab](the-whole-lab-on-separate-machines.md) has run at a quarter of that size.
 
 | Decision of version 8 | Why |
 |---|---|
@@ -22,27 +23,35 @@ A calm step of 140 GB takes 7.4 s, or 2.0 times its limit, and the worst of four
 | [Files are matched by their bytes](matching-by-bytes.md) | Most layouts silently got no patch |
 | Python [publishes from two shared memories](publishing-from-memory.md), and [follows in one](following-in-memory.md) | Saving and loading files took longer than the step |
 | [Releases for fleets that come and go](elastic-fleets.md), and [quotas on stored bytes](quotas-on-stored-bytes.md) | One dead server failed every wait, and a step was charged in full |
+| [A restarting host is waited for](top-ups-and-steps.md), and [chains end between steps](ending-chains-between-steps.md) | Trainers waited for needless top-ups, and for a quarter of the bundles to be coded again |
+| [Ranks read in place](reading-in-place.md) | A quarter of their CPU was copying |
+| [Reads wait for no command, and bundles share their calls](the-leaders-load.md) | Lookups fell to a ninth beside small commits. It also says when the catalog must be split |
+| [Held requests have pulses](catching-up.md) | A frozen gateway cost its followers 15 s |
+| [Live packs outlast bases, and states pause for a whole step](the-whole-lab.md) | Short staging and saves slowed every run |
+| [Gateways copy each other's events to time a step](timing-steps.md) | No command or page said how long a step took |
+| [A follower serves its site](serving-a-site.md) | Stock clients took each step whole over the site's link |
+| [Floats with no base are stored as byte planes](byte-planes.md) | LZ4 left bf16 at 0.86 on every link and disk |
+| [Stagers pass copies on](passing-copies-on.md) | Each gateway sent three |
 
 **Left, in order:**
 
-1. **The push's tail.** A rank that loses half of its CPU takes three times as long to read. A commit still tops up first if a host of a base is down, which cost 2 and 4 s in two steps of fourteen, and a pack now waits for such top-ups too.
-   Stagers code 6% of calm bundles twice, send 15 times the patch, and fill the second holders only after the first step. One run of 35 GB had two very slow steps whose logs we lost, and we mended only what reading suggested.
-   The leader gets 59 calls a GB: a confirmation and a lineage for each bundle, and `GetGenerations`, whose caller we have not found. Dense steps cost stagers 17 CPU s/GB. No run has reached step 30.
-2. **The pull.** A server that has missed a step, or the overlap, is no quicker than before. Five missed steps are untimed. A frozen gateway delays the news by up to 15 s, and weight files under 256 KiB are pulled whole.
-   Churn and cold joins were timed only on four cores, where the old code met the goals too. A lost site took 2.2 copies of a small checkpoint, for no known reason.
-3. **Python.** The loop takes 0.55 of the files' at 270 MB, against a goal of 0.4, and one disturbed run of 2 GB gained nothing. CUDA has never run, since no GPU was to be had in six tries: `python/tests/test_cuda.py` and `test_follower_cuda.py` need only torch and the binary. Nor have ranks on several machines, or models over a few GB.
-   Ranks whose sharded shapes differ abort inside gloo, and one whose generator raises late can leave the others in a collective. The publisher pairs tensors by name, beside the one matcher.
-4. **Layouts.** Small Orbax and Zarr checkpoints miss the goal. After `hf upload`, large files of fused tensors pull 20 times their patch. Planning the pull of 600 small uncompressed files takes 2 to 3 s, where release 7 took 0.2.
-   Text can now be stored as a patch, and then downloads uncompressed.
-5. **Releases and retention.** An old `model_100.pt` passes beside a new `model_200.pt`, as do old safetensors beside a newer `.pt`. A value head or an fp16 variant that is pushed later needs `--force`.
-   Retention can still lose a step whose pieces go to different folders in no fixed order. `--min-ready` passes a new tag that has no followers.
-6. **Not begun:** `pull --serve`, byte planes from the trainer, stagers that pass copies on, the whole lab, `granary steps`, and the shorter manual, which has grown to 45,900 words.
-7. **Tests.** `make planted` has not run whole, and has no stale holder. The storms do not push with `--early`. The race detector is still off retention's trainers, and the other loosened tests stand.
-   A late request's detour and the feed's restoring have only unit tests. `TestRollingUpgradeUnderLoad` takes 20 minutes and half of the pool's first room.
-   [Six tests failed](bugs/six-failures-after-holders-and-chains.md) in the last whole run, and the causes of three are likely but not shown.
+1. **The step's tail.** One commit in eighteen still topped up for 4.7 s, for a host whose trouble we did not identify. A slow gateway held its servers for 1 to 2 s in six steps, since `bench scale` gives each client one address:
+   run it with a load balancer, and see whether early pieces go round. Stagers send 20 times the patch, up from 15, and a pack has 10 bundles, down from 12. Ranks take 2.5 CPU s/GB, and the goal of 1.6 is untouched on tmpfs.
+2. **The whole lab.** Short staging costs 3.4 times: a base that its keeper has no room for should move to its second holder. The smallest run takes 5 to 7 s while nodes die, for no known reason. A slow leader costs a small step 2.5 times.
+   A rank costs the hub 30 to 40 ms, against 10, and 1,024 have not run. Nor has the lab at full size, or 1 TB. Batches of queries showed no gain from end to end, and could go.
+3. **The promises' check** has not been made on this code, nor with power cuts on separate machines. The storms do not use `--early`, `--serve` or Python, and `make planted` has not run whole and has no stale holder.
+4. **Servers.** One that has missed a step takes 2.7 to 4.4 s, of which the first 0.8 s bring nothing. Churn has been timed only in the lab's beats, where a new follower took 22 to 47 s.
+5. **Whole bytes.** The first version and its first pull take 3.8 and 3.0 times their limits. They follow the slowest gateway, and the stagers' links, which carry the shards too. Stagers' CPU for them is uncut.
+   `--serve` passes on files over 50 GB, and has not run behind a load balancer. Small Orbax and Zarr checkpoints miss their goal, and after `hf upload` large files of fused tensors pull 20 times their patch.
+6. **Python.** The loop takes 0.46 to 0.50 of the files', against 0.4, and a server holds 1.2 copies or more. With `early`, 3 of 27 small steps took over a second, which is unexplained.
+   CUDA has never run, since no GPU was to be had: `python/tests/test_cuda.py` and `test_follower_cuda.py` need only torch and the binary. Nor have ranks on several machines.
+7. **Releases and retention.** An EMA copy or a full resume file that is pushed after the weights needs `--force`, as does the first step of ranks that push apart. Old weights pass if a copy of them is pushed last.
+   Retention can still lose a step of two ranks that send different folders, when the failures look like a healthy history.
+8. **CI and the manual.** [CI is over 35 minutes](ci-time.md), the loosened tests stand, and docs/ is over 35,000 words. `tlsrecord` has no sound new timing.
 
-**Noticed:** with the overlap, "1.5 times a usual pull" is no longer a fair goal for a server that is behind, and the limit's pull no longer follows its push. A chain that has the same bundle twice, after a rollback, cannot be extended from its base,
-so that bundle goes plain. A stager's spare memory keeps old bytes until it is reused. *Keeper* still has other meanings in `gateway/rollout` and `client/pull/keeper`.
+**Noticed:** stock clients pay for byte planes: they get a version that `granary push` sent whole uncompressed. Eight virtual cores are about four, and the probe of a link varies threefold, so a limit is good to about a half.
+With the overlap, "1.5 times a usual pull" is no fair goal for a server that is behind. Cold reads through chains of eight are untimed. One user's reports about many repositories can push another's steps out of `granary steps`.
+`transformers` loads its old copy behind `--serve` when the hub is away. Deleting the state's part of `bench beside` took the only run that lost a provider during a save. *Keeper* still has other meanings in `gateway/rollout` and `client/pull/keeper`.
 
 ## Shipping a training step
 

@@ -373,6 +373,22 @@ Means of the calm steps, until 90% had finished.
 | The commit | 0.35 s, once 4.7 | 0.1 | A spare shard or two for live bases, so that one host's absence needs no top-up |
 | The pull | 0.5 s, or 1 to 2 | 0.2 | Spread each client's requests over the gateways, in the benchmark as in a real hub |
 
+### Forty steps at a quarter of the size
+
+This is `cbb6ab43` on 29 machines with no AVX-512: five ranks, five stagers and 35 GB, so each had the same share as above. The limit was 3.8 s, and all 398 files that were hashed were right.
+
+| | Step 3 | Step 30 | Step 40 | Median |
+|---|---|---|---|---|
+| The step, s | 4.4 | 4.6 | 3.9 | 4.4 |
+| The stagers' CPU over its floor | 1.1 | 1.35 | 1.2 | 1.3 |
+| What they send, over the patch | 12 | 16 | 13 | 15 |
+
+A run does not grow slower, and no wave of new bases showed by step 40. The four slowest steps took 6.5 to 7.8 s, and in each one rank had read for 5.5 to 7.1 s. A server that had missed one step took 2.7 s, and five 5.0 s.
+
+The commit came after 4.1 s, against 5.5 s at full size on quicker machines. So four times the size, ranks and stagers costs at least 1.3 times, where the goal is 1.2.
+**Projected** from those two, 1 TB on seven times the machines commits after about 8 s, if each fourfold costs the same. But that is 125 GB/s, which is near [where its one loop binds](the-leaders-load.md#where-one-leader-binds).
+On the same 20 ranks and stagers, their cores need seven times as long, or about 40 s.
+
 ## The same faults on one machine
 
 A stager had 106 bundles in that run, and `bench step` gives it 3. The first plan was to give each 100 on one machine, by cutting 1 GB into 400 files.
