@@ -101,3 +101,6 @@ The pool's jobs now let Linux end their sleeps up to 1 ms late. Two tests ran th
 
 The storms keep exact timers. Tests' own programs, with the race detector, had 20% of the samples, and Python 8%.
 The upgrade under load has no idle wait to cut: each of its 17 mixes of releases takes about 20 s, half of it in the stock client's calls.
+
+The next whole run took 39.6 minutes after its setup, for 700 jobs and 59,000 CPU seconds. The longest storm took 30 of those minutes, and a failing one held the other storms' cores for 8 more than usual.
+Setup and lint took about 5 minutes with an empty Go cache, since they compile the tree seven ways. **The goal of 35 is missed.** The end-to-end tests start only after 19 minutes, when the longer jobs have left the pool.
