@@ -50,7 +50,7 @@ The median step of 140 GB takes 6.5 s, or 2.1 times its limit. The worst of eigh
 8. **CI and the manual.** [CI is over 35 minutes](ci-time.md), the loosened tests stand, and docs/ is over 35,000 words. `tlsrecord` has no sound new timing.
 
 **Noticed:** stock clients pay for byte planes: they get a version that `granary push` sent whole uncompressed. Eight virtual cores are about four, and the probe of a link varies threefold, so a limit is good to about a half.
-With the overlap, "1.5 times a usual pull" is no fair goal for a server that is behind. Cold reads through chains of eight are untimed. One user's reports about many repositories can push another's steps out of `granary steps`.
+With the overlap, "1.5 times a usual pull" is no fair goal for a server that is behind. A cold `granary pull` of a patched version is 8% slower on a quick link. Cold reads through chains of eight are untimed. One user's reports about many repositories can push another's steps out of `granary steps`.
 `transformers` loads its old copy behind `--serve` when the hub is away. Deleting the state's part of `bench beside` took the only run that lost a provider during a save. *Keeper* still has other meanings in `gateway/rollout` and `client/pull/keeper`.
 
 ## Shipping a training step

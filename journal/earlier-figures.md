@@ -512,3 +512,17 @@ The two versions ran in turn, three times each. These are version 7's medians, a
 | A cold `granary pull` | **0.75 s (1.08)** | 3.21 s (1.04) |
 
 Bold figures are over 5% slower. The cause is not known.
+
+## A step of 1 GB in version 6
+
+    bench step --fleets calm --steps 5
+    bench step --fleets calm --steps 3 --size 4GB --servers 1 --link 0
+
+| What | Goal | Measured |
+|---|---|---|
+| The step's time, over the rival's 4.10 s | 0.5 | **Missed**: 0.53 (0.51-0.56), or 2.13 s (2.10-2.29). The push takes 0.96 s (0.89-1.07) |
+| For 4 GB to one server with no caps | 1.0 | **Missed** in two runs of three: 1.002 (0.99-1.03), or 3.10 s (2.84-3.28) |
+| Bytes over the size: from the trainer; between the hub's nodes and to its hosts, for the fifth step | 0.012; 0.3 | Met: 0.010; 0.11 |
+| CPU over the floor: the trainer; the hub; a server | 1.5 | **Missed**: 1.72; 2.47; 2.06. For 4 GB: 1.57; 1.85; 1.55 |
+
+[The journal](what-a-step-has-left.md) accounts for what is left.

@@ -389,6 +389,26 @@ The commit came after 4.1 s, against 5.5 s at full size on quicker machines. So 
 **Projected** from those two, 1 TB on seven times the machines commits after about 8 s, if each fourfold costs the same. But that is 125 GB/s, which is near [where its one loop binds](the-leaders-load.md#where-one-leader-binds).
 On the same 20 ranks and stagers, their cores need seven times as long, or about 40 s.
 
+### Beside the release again
+
+The two ran in turn on 32 cores with no AVX-512, three times each, with the commands of the last comparison and `--pulls`.
+
+| Median and range | `2b018913` | `aae9f38e` |
+|---|---|---|
+| A step of 4 GB, s; the slowest of six | 3.06 (2.61-3.59); 6.36 (5.93-7.82) | 1.61 (1.61-1.67); 1.98 (1.87-2.00) |
+| With a slow stager, over calm | 2.08 (1.65-2.99) | 1.20 (1.17-1.23) |
+| A server that has missed one step, s | 2.13 (2.02-2.19) | 0.57 (0.53-0.71) |
+| The first version; its first pull, s | 5.36 (5.05-9.75); 6.89 (6.87-6.92) | 4.86 (4.78-4.89); 5.49 (5.48-5.50) |
+| CPU s/GB: ranks; stagers; gateways; control nodes | 3.53; 4.11; 0.69; 1.67 | 3.26; 3.06; 0.35; 0.90 |
+| What stagers send, over the patch | 8.6 (8.6-9.1) | **11.2** (10.2-11.7) |
+| A step of 1 GB to 16 servers, s; over the rival | 2.17 (1.96-2.44); 0.53 | 1.80 (1.73-1.87); 0.45 |
+| 4 GB to one server, in one pair, s; over the rival | 3.67; 1.27 | 1.88; 0.61 |
+| `hf upload` of 1 GB, s: new; trained | 2.29 (2.24-2.64); 2.38 (2.22-2.41) | 2.29 (2.21-2.30); 2.39 (2.33-2.48) |
+| A cold `hf download` of the trained version, s | 2.73 (2.66-2.82) | 2.81 (2.71-2.89) |
+| A cold `granary pull` of it, with no cap on the link, s | 3.20 (3.14-3.28) | **3.45** (3.44-3.46) |
+
+That last pull is probably slower because [the gateway codes it](byte-planes.md#coding-at-a-pull), which saves a third of its bytes. These files came by `hf upload`, so the downloads do not show what stored byte planes cost.
+
 ## The same faults on one machine
 
 A stager had 106 bundles in that run, and `bench step` gives it 3. The first plan was to give each 100 on one machine, by cutting 1 GB into 400 files.
