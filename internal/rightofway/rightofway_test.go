@@ -43,8 +43,8 @@ func TestNoPatternOfStepsStarvesBulk(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const tick, ticks = 10 * time.Millisecond, 6000
 		rng := rand.New(rand.NewPCG(1, 2))
-		for range 50 {
-			r, on, off := busy(true), 1+rng.IntN(500), rng.IntN(200)
+		for round := range 100 {
+			r, on, off := busy(round < 50), 1+rng.IntN(500), rng.IntN(200)
 			free, waited, done := 0, 0, func() {}
 			for i := range ticks {
 				if at := i % (on + off); at == 0 || at == on {
@@ -77,6 +77,22 @@ func TestStepsThatNeverEndLeaveIdleCoresToBulk(t *testing.T) {
 		for range 100 {
 			if r.holdsUp() {
 				t.Fatal("bulk waits")
+			}
+			time.Sleep(period / 50)
+		}
+	})
+}
+
+func TestALongStepLeavesIdleCoresToWorkThatOnlyComputes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := busy(false)
+		defer r.Take()()
+		time.Sleep(stepsPart)
+		for range 100 {
+			began := time.Now()
+			r.YieldCores(t.Context())
+			if waited := time.Since(began); waited > 0 {
+				t.Fatalf("it waited %v", waited)
 			}
 			time.Sleep(period / 50)
 		}
